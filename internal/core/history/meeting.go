@@ -2,9 +2,9 @@ package history
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"strings"
-	"sync"
 
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/review"
@@ -19,20 +19,25 @@ func (r *Reader) Meetings(t review.Text, s *review.Suggestion) (meetings []text.
 	if err != nil && !hasHole {
 		return nil, err
 	}
-	places, replayed := t.Places(s), sync.OnceValue(func() []text.Meeting { return r.replayedMeetings(t, s) })
+	places, raced := t.Places(s), suspects{}
+	all, areWhole := make([]text.Meeting, len(places)), make([]bool, len(places))
 	for i, place := range places {
-		met, isWhole, suspects, err := r.meeting(place, s, common)
-		if err == nil && isWhole && !hasHole && len(suspects) > 0 && len(replayed()) == len(places) {
-			met.Rivals = withoutInnocent(met.Rivals, replayed()[i].Rivals, suspects)
-		}
-		switch {
-		case err != nil:
+		var more suspects
+		if all[i], areWhole[i], more, err = r.meeting(place, s, common); err != nil {
 			return nil, err
+		}
+		maps.Copy(raced, more)
+	}
+	if !hasHole && !slices.Contains(areWhole, false) {
+		r.clearInnocent(all, t, s, raced)
+	}
+	for i, met := range all {
+		switch {
 		case len(met.Rivals) > 0:
 			met.To = min(met.To, t.Len()) // An unsure span may be too long.
 			meetings = append(meetings, met)
-		case hasHole || !isWhole:
-			meetings = append(meetings, place.Unexplained())
+		case hasHole || !areWhole[i]:
+			meetings = append(meetings, places[i].Unexplained())
 		}
 	}
 	return meetings, nil
@@ -44,7 +49,7 @@ func (r *Reader) Meetings(t review.Text, s *review.Suggestion) (meetings []text.
 //
 // It goes back to where the patch lay at its base, and then follows its span forwards, since only then is it known which were its neighbours.
 // It looks only at the edits within some range, and begins again with a wider one if the span outgrows that, or a rival could lie beyond.
-func (r *Reader) meeting(patch review.Place, s *review.Suggestion, common mesh.Vector) (met text.Meeting, isWhole bool, suspects map[string]bool, err error) {
+func (r *Reader) meeting(patch review.Place, s *review.Suggestion, common mesh.Vector) (met text.Meeting, isWhole bool, _ suspects, err error) {
 	for within := (review.Range{From: patch.From - 1, To: patch.To + 1}); ; {
 		if err := r.stopped(); err != nil {
 			return met, false, nil, err
@@ -69,9 +74,9 @@ func (r *Reader) meeting(patch review.Place, s *review.Suggestion, common mesh.V
 type wayBack struct {
 	*Reader
 	base, reached mesh.Vector
-	common        mesh.Vector     // see commonBase
-	suspects      map[string]bool // the IDs of other authors' edits that are named only since a race may have let them reach it
-	lacksBases    bool            // The log has lost an edit that it has passed.
+	common        mesh.Vector // see commonBase
+	suspects      suspects
+	lacksBases    bool // The log has lost an edit that it has passed.
 	within        review.Range
 	patch         review.Place
 	passed        []passedEdit // that touch the range, newest first
@@ -165,7 +170,7 @@ func (w *wayBack) follow(now review.Place, s *review.Suggestion) (met text.Meeti
 	if w.lacksBases = errors.Is(err, document.ErrNotHeld); err != nil && !w.lacksBases {
 		return met, err
 	}
-	w.suspects = map[string]bool{}
+	w.suspects = suspects{}
 	patch, hasLostWords := w.patch.Range, false
 	own, all := reach{Range: patch}, reach{Range: patch} // its span, and that together with those of its rivals
 	for index, edit := range slices.Backward(w.passed) {
@@ -194,7 +199,6 @@ func (w *wayBack) follow(now review.Place, s *review.Suggestion) (met text.Meeti
 		if edit.addsNothing || e != nil && s.CameWith(e.ID) {
 			own, all = ownBefore.movedWith(edit), allBefore.movedWith(edit)
 		}
-		isSuspect := len(touching) == 0
 		if isRival && len(touching) == 0 && isRaced && !edit.addsNothing {
 			if err := w.stopped(); err != nil {
 				return met, err
@@ -206,8 +210,8 @@ func (w *wayBack) follow(now review.Place, s *review.Suggestion) (met text.Meeti
 		}
 		if len(touching) > 0 && !slices.ContainsFunc(met.Rivals, func(r text.Rival) bool { return r.ID == e.ID }) {
 			met.Rivals = append(met.Rivals, edit.asRival(touching))
-			if isSuspect && text.LoginOf(e.Author.Name) != text.LoginOf(s.Author.Name) {
-				w.suspects[e.ID] = true
+			if isRaced {
+				w.suspects[e.ID] = edit
 			}
 		}
 	}

@@ -32,7 +32,7 @@ func (r *rig) scribble(lag int, calm *text.Doc) {
 }
 
 // meetAfterScribbles has Ann suggest something, and everybody write. It gives what the history says it meets, and what a merge on its base does
-// among the same changes, made one after another.
+// among the same changes, made one after another. If they may have raced, it is a merge among the very edits.
 func meetAfterScribbles(t *testing.T, seed uint64, lag int) (got, want text.Meeting, overlaps bool) {
 	r := newRig(t, seed)
 	r.apply(document.Edit{Edit: text.Edit{ID: "first", Key: 1, Patches: []text.Patch{{Insert: "abcdefghijklmn"}}}})
@@ -43,7 +43,9 @@ func meetAfterScribbles(t *testing.T, seed uint64, lag int) (got, want text.Meet
 	base := r.text.Version()
 	patch := text.Patch{At: 4, Delete: r.rand.IntN(4), Insert: "45"}
 	s := &review.Suggestion{ID: "s", Mode: review.Suggest, Author: text.Author{Name: "ann"}, Base: base, Guards: review.TextOf(r.text, base).Guards([]text.Patch{patch})}
-	r.apply(document.Edit{Edit: text.Edit{ID: "s", Key: 2, Base: base, Seen: base, Author: s.Author, Pins: s.Pins()}})
+	lookout := text.Lookout{Author: "ann", Replaces: patch.Delete > 0}.Pins(patch.At, patch.At+patch.Delete)
+	r.apply(document.Edit{Edit: text.Edit{ID: "s", Key: 2, Base: base, Seen: base, Author: s.Author, Pins: append(s.Pins(), lookout...)}})
+	lookoutID := text.PinIDOf(2, len(s.Pins()))
 	calm.Apply(&text.Edit{Base: base})
 	for range 1 + r.rand.IntN(8) {
 		r.scribble(lag, calm)
@@ -52,7 +54,10 @@ func meetAfterScribbles(t *testing.T, seed uint64, lag int) (got, want text.Meet
 	if s = now.Find("s", review.Everywhere); s.Outdated {
 		return got, want, false
 	}
-	got = r.meetingOf(now, s)
+	if got = r.meetingOf(now, s); lag > 0 {
+		want = r.text.Meetings(lookoutID, 1, 0, now.Len())[0]
+		return got, want, r.text.Apply(&text.Edit{ID: "s", Key: 3, Base: base, Seen: r.text.Version(), Author: s.Author, Patches: []text.Patch{patch}}).Overlap
+	}
 	overlaps = calm.Apply(&text.Edit{ID: "s", Key: 3, Base: base, Seen: r.text.Version(), Author: s.Author, Patches: []text.Patch{patch}}).Overlap
 	for c := range calm.Freeze().Conflicts(calm.Version(), 0) {
 		if last := len(c.Rivals) - 1; c.Rivals[last].ID == "s" {
@@ -76,11 +81,11 @@ func TestTheHistoryNamesTheRivalsThatAMergeWouldHave(t *testing.T) {
 	}
 }
 
-func TestTheHistoryMissesNoEditThatTookEffectBesideASuggestion(t *testing.T) {
+func TestAfterARaceTheHistoryNamesJustTheRivalsThatAMergeWouldHave(t *testing.T) {
 	for seed := range *meetings {
-		got, want, _ := meetAfterScribbles(t, seed, 3)
-		if missesAny(got, want) || slices.Contains(got.Rivals, text.Rival{}) {
-			t.Errorf("seed %d: the history has %+v, and a merge %+v", seed, got, want)
+		got, want, overlaps := meetAfterScribbles(t, seed, 3)
+		if missesAny(got, want) || missesAny(want, got) || overlaps != (len(got.Rivals) > 0) {
+			t.Errorf("seed %d: the history has %+v, and a merge %+v. Does that list a conflict? %v", seed, got, want, overlaps)
 		}
 	}
 }
@@ -190,7 +195,7 @@ func TestTheHistoryMissesNoRivalInARace(t *testing.T) {
 			continue
 		}
 		got, want := r.meetingOf(now, s), r.text.Meetings(lookout, 1, 0, length)[0]
-		if missesAny(got, want) || got.To > length || slices.Contains(got.Rivals, text.Rival{}) {
+		if missesAny(got, want) || missesAny(want, got) || got.To > length || slices.Contains(got.Rivals, text.Rival{}) {
 			t.Errorf("seed %d: the history has %+v, and a merge %+v, in %d characters", seed, got, want, length)
 		}
 		rivals, named = rivals+len(want.Rivals), named+len(got.Rivals)
