@@ -90,14 +90,6 @@ func TestTheirNewNoteStaysPendingIfWeReshapeWhatIsAroundIt(t *testing.T) {
 	}
 }
 
-func TestATurnNamesTheirDeletionOfARowThatWeHaveWrittenIn(t *testing.T) {
-	n := exchange(t, fileOfCells("Rent|ten‖Tax|two"), fileOfCells("Rent|ten"))
-	at, _ := n.find("Tax")
-	n.Patch(0, at, 0, "Sales ")
-	n.sendLawfully()
-	n.want("what cannot be shown", n.previewed.Displaced(), []Overruled{{SentRemark{Counterparty, "delete “Tax\ntwo”"}, false}})
-}
-
 func TestOurNoteWithinTheirReplacementEndsWhereTheFileShowsIt(t *testing.T) {
 	n := exchange(t, bodyFile(paragraphsOfLines("Pay within thirty working days\n")), bodyFile(paragraphsOfLines("Pay within two weeks\n")))
 	_, at := n.find("thirty")
@@ -192,4 +184,35 @@ func TestAParagraphThatIsSplitAsItBecomesACellStaysInThat(t *testing.T) {
 	o.want("the cells around its second half", len(o.paragraph("two").Cells), 1)
 	o.want("its cell", o.paragraph("two").Cells[0].Cell, o.paragraph("one").Cells[0].Cell)
 	o.want("what is listed", len(o.listed()), 0)
+}
+
+func TestARowThatStopsShortKeepsItsCellsInTheirColumns(t *testing.T) {
+	row := func(room string, cells ...string) string {
+		return wrapped("tr", wrapped("trPr", room)+"<w:tc>"+strings.Join(cells, "</w:tc><w:tc>")+"</w:tc>")
+	}
+	head := wrapped("tblGrid", strings.Repeat(`<w:gridCol w:w="900"/>`, 3)) + row("", para(plain("Fee")), para(plain("Net")), para(plain("Gross")))
+	short, filled := row(`<w:gridBefore w:val="1"/><w:gridAfter w:val="1"/>`, para(plain("ten"))), row("", para(), para(plain("ten")), para())
+	n := exchange(t, fileOfRows(head+short+short), fileOfRows(head+filled+filled))
+	n.want("what LibreOffice's empty cells suggest", len(n.changes()), 0)
+
+	n = exchange(t, fileOfRows(head+short), fileOfRows(head+row("", para(plain("Rent")), para(plain("ten")), para(plain("twelve")))))
+	n.acceptLawfully(rand.New(rand.NewPCG(1, 1)))
+	n.want("the column of the old cell", open(t, n.export(true)).paragraph("ten").Cells[0].Column, 1)
+}
+
+func TestTheirDeletionOfARowThatWeHaveWrittenInGoesOutUndecided(t *testing.T) {
+	n := exchange(t, fileOfCells("Rent|ten‖Tax|two"), fileOfCells("Rent|ten"))
+	at, _ := n.find("Tax")
+	n.Patch(0, at, 0, "Sales ")
+	n.wantUndecidedThroughARound()
+}
+
+func TestTheirEmptyCellIsNotTakenForOurs(t *testing.T) {
+	for _, beside := range []string{"Rent", "ten"} {
+		n := exchange(t, fileOfCells("Rent|||ten"), fileOfCells("Rent||||ten"))
+		at, _ := n.find(beside)
+		n.operate(operation.Operation{Op: "insert_column", At: at, After: beside == "Rent"})
+		n.sendLawfully()
+		n.want("what cannot be shown", len(n.previewed.Displaced()), 0)
+	}
 }
