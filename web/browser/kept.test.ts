@@ -111,6 +111,19 @@ test("settling a conflict with the original gives back its formatting, its link 
   await eventually(async () => assert.deepEqual([await doc.paragraphs(), await doc.toCheck(), await doc.conflicts()], [was, [], []]));
 });
 
+test("Compare shows a conflict's words as they have been retyped since its card was drawn", async (t) => {
+  const doc = await Doc.of(text, note);
+  const { version: base } = await doc.get<{ version: string }>("structure");
+  for (const [author, insert] of Object.entries({ Dee: "cost", Eve: "fee" }))
+    await doc.post("edits", { base, author, patches: [{ at: 19, delete: 5, insert }] });
+  const ada = await doc.openFor(t, "Ada");
+  await ada.page.getByRole("button", { name: "Compare" }).waitFor();
+  await doc.post("edits", { patches: [{ at: 19, delete: 7, insert: "rent" }] });
+  await ada.sees("the rent");
+  await ada.click("Compare");
+  assert.equal(await ada.page.getByLabel("The words to keep").inputValue(), "rent");
+});
+
 test("the card of suggested formatting quotes its words", async (t) => {
   const doc = await Doc.of(text, note);
   await doc.post("structure", { mode: "suggest", operations: [{ op: "format", from: 10, to: 24, set: { strike: true } }] });

@@ -47,6 +47,7 @@ type Entry struct {
 	SinceMS int64
 
 	wordEnds wordEnds
+	found    Earlier // by a search for a range
 	// A retry may be logged at several sites. Each copy has an entry, and is listed only for a version that lacks the earlier ones.
 	// These are their numbers at their sites, or zero.
 	earlier mesh.Vector

@@ -206,7 +206,7 @@ func (s *search) visit(b span) error {
 				words, err = s.rows.words(b)
 			}
 			if err == nil {
-				err = s.take(words, edit)
+				err = s.take(words, edit, earlier)
 			}
 			if err != nil || s.More {
 				return err
@@ -231,7 +231,7 @@ func (s *search) shows(site mesh.Site) bool {
 }
 
 // take adds an edit's entry to the page if it is wanted. It sets More if the page is full.
-func (s *search) take(words *block, edit *step) (err error) {
+func (s *search) take(words *block, edit *step, earlier review.Range) (err error) {
 	h := words.heading(edit.entry)
 	byAnother, hidden := s.Author != "" && !s.isBy(h, s.Author), h.state() >= Rejected && !s.Refusals
 	if byAnother || hidden || h.repeats(s.Within) {
@@ -247,7 +247,8 @@ func (s *search) take(words *block, edit *step) (err error) {
 		return nil
 	}
 	e := words.entry(edit.entry)
-	e.Version = version
+	e.Version, e.found = version, Earlier{s.Reached, earlier}
+	e.found.Version[edit.site]--
 	if mayBeCutForOthers {
 		err = s.readWordsAgain(e, edit.site)
 	}

@@ -339,3 +339,17 @@ func Group(parts []Part) (groups [][]Part) {
 	}
 	return slices.DeleteFunc(groups, func(group []Part) bool { return group == nil })
 }
+
+// AsOnePart returns all that the plan changes, as a part of one range. It fails if any of that lies before the range.
+func (p *Plan) AsOnePart(from, to int) (_ Part, ok bool) {
+	patches, _ := p.patches()
+	b := &partBuilder{from: from, to: to}
+	for _, c := range slices.Concat(p.patchChanges(patches), p.paintChanges(), p.placeChanges(patches), p.writeChanges()) {
+		b.add(c)
+	}
+	if slices.ContainsFunc(b.repainted, func(x repainting) bool { return x.from < from }) ||
+		slices.ContainsFunc(b.placings, func(x placing) bool { return x.State.IsPlaced() && x.At < from }) {
+		return Part{}, false
+	}
+	return b.finish(0), true
+}

@@ -15,6 +15,8 @@ type Ops struct {
 	work *heavy.Work
 	docs *docs.Ops
 
+	EffectOfSettling EffectOfSettling // is set by the part that reads old versions
+
 	deciding        singleflight.Group
 	openSuggestions openSuggestions
 }

@@ -24,7 +24,7 @@ func (o *Ops) settleHere(ctx context.Context, p Proposal) (Proposed, error) {
 	id, request := review.SettlementID(edit.ID, edit.Digest), edit
 	request.ID = review.VerdictID(review.AskedToSettle, id)
 	pins := func(view *replica.Reading, request *docs.Edit) (err error) {
-		request.Pins, err = o.settlementPins(id, p, view)
+		request.Pins, err = o.settlementPins(ctx, id, p, view)
 		return err
 	}
 	ack, err := o.record(ctx, request, pins)
@@ -84,8 +84,11 @@ func (o *Ops) recallSettlement(ctx context.Context, edit docs.Edit) (result Prop
 	return Proposed{Ack: ack, State: Applied}, true, err
 }
 
+// EffectOfSettling gives that of a sheet.Part, by which the original's words come back with their structure. It is empty if the rule for plain edits is to decide.
+type EffectOfSettling func(_ context.Context, settlement docs.Edit, base *replica.Reading, _ text.Conflict) (string, error)
+
 // settlementPins keep none of the conflict's words, so a conflict of any size can be settled.
-func (o *Ops) settlementPins(id string, p Proposal, view *replica.Reading) ([]text.Pin, error) {
+func (o *Ops) settlementPins(ctx context.Context, id string, p Proposal, view *replica.Reading) ([]text.Pin, error) {
 	conflict, listed := view.Text.FindConflict(view.At, p.Conflict)
 	if !listed {
 		return nil, errNotListed
@@ -93,10 +96,14 @@ func (o *Ops) settlementPins(id string, p Proposal, view *replica.Reading) ([]te
 	if err := o.openSuggestions.admit(&p.Edit, p.Mode, view.Text); err != nil {
 		return nil, err
 	}
+	effect, err := o.EffectOfSettling(ctx, p.Edit, view, conflict)
+	if err != nil {
+		return nil, err
+	}
 	patch := docs.Patch{Delete: conflict.To - conflict.From, Insert: p.Edit.Patches[0].Insert}
 	s := review.Suggestion{
 		ID: id, Author: p.Edit.Author, UnixMS: o.node.StampMS(), Reason: p.Edit.Reason, Mode: review.Settle, Base: view.At, Conflict: conflict.ID,
-		Guards: []review.Guard{{Range: review.Range{From: conflict.From, To: conflict.To}, Patches: []docs.Patch{patch}}},
+		Guards: []review.Guard{{Range: review.Range{From: conflict.From, To: conflict.To}, Patches: []docs.Patch{patch}, Effect: effect}},
 	}
 	return s.Pins(), nil
 }

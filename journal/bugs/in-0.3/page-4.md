@@ -12,4 +12,6 @@
 
 **Cost.** It is two edits. A page that is closed in the moment between them leaves only the words, as a settlement through the API still does.
 
+**Since** [desk-2](desk-2.md), the settlement itself does this.
+
 **Tests.** `web/browser/kept.test.ts`.

@@ -1,7 +1,7 @@
 import type { EditorContext } from "../editor/context";
 import type { Range } from "../view/positions";
 import { byPlace, type Kind, type Mark, moveMark } from "./marks";
-import { Nearby } from "./nearby";
+import { contentOf, Nearby } from "./nearby";
 
 const allKinds: Kind[] = ["suggestions", "comments", "conflicts"];
 /** How long something that was decided from here is hidden, while the lists may still have it. */
@@ -11,6 +11,9 @@ const decidedMs = 10_000;
 export const start = { from: -1, key: "" };
 
 const isUntracked = (mark: Mark) => mark.kind === "suggestions" && !!mark.item.untracked;
+
+/** A rival that a settler had not seen opens the conflict again, under its key. */
+const decidedAs = (mark: Mark) => mark.key + (mark.kind === "conflicts" ? contentOf(mark) : "");
 
 /** Everything to be reviewed near the screen, and which of it the person is at. */
 export class Board {
@@ -56,6 +59,11 @@ export class Board {
     suggestions.askWithin(0);
   }
 
+  /** A card keeps the mark from which it was drawn, whose version and offsets may be long out of date. */
+  latest<M extends Mark>(mark: M): M {
+    return (this.marks.find(({ key }) => key === mark.key) as M | undefined) ?? mark;
+  }
+
   activate(key?: string): void {
     if (key === this.active) return;
     const mark = this.marks.find((other) => other.key === key);
@@ -73,8 +81,9 @@ export class Board {
   }
 
   /** Hides what the cluster has confirmed as decided, settled or resolved, ahead of the lists. */
-  hide({ key, kind }: Mark): void {
-    if (kind !== "comments" || !this.closedShown) this.decided.add(key);
+  hide(mark: Mark): void {
+    const key = decidedAs(mark);
+    if (mark.kind !== "comments" || !this.closedShown) this.decided.add(key);
     setTimeout(() => (this.decided.delete(key), this.changed()), decidedMs);
     for (const list of this.lists) list.askWithin(0);
     this.changed();
@@ -109,7 +118,7 @@ export class Board {
 
   private shows(mark: Mark): boolean {
     const resolved = mark.kind === "comments" && mark.item.resolved;
-    return (this.closedShown || !resolved) && !this.decided.has(mark.key) && !this.isHidden(mark);
+    return (this.closedShown || !resolved) && !(this.decided.size > 0 && this.decided.has(decidedAs(mark))) && !this.isHidden(mark);
   }
 
   private listChanged(kind: Kind): void {

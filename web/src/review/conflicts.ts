@@ -1,23 +1,18 @@
-import { isFinal, type Slice } from "../client";
+import { isFinal } from "../client";
 import type { EditorContext } from "../editor/context";
 import { type Child, h } from "../pages/dom";
 import { plural, sentence } from "../pages/words";
-import type { Structure } from "../structure/protocol";
 import { trimWords } from "./compare";
 import type { ConflictMark } from "./marks";
-import { findOriginal, puttingBack } from "./original";
-import type { Decision, Outgoing } from "./outbox";
+import type { Decision } from "./outbox";
 import { action, byline, clip, openDialog, replacement } from "./parts";
 
 /** How many characters are shown on either side of a conflict. */
 const contextPoints = 140;
 
-const onlyWords = "Only the original's words can be brought back. Any formatting, notes and links that it had are in the history.";
-
 export interface ConflictSource {
   mayDecide: boolean;
   decide(decision: Decision): Promise<void>;
-  send(item: Outgoing): Promise<void>;
   /** Goes to the next conflict, or the one before, round the document's ends. */
   step(direction: 1 | -1): Promise<ConflictMark | undefined>;
   done(mark: ConflictMark): void;
@@ -95,31 +90,12 @@ export class ConflictDialog {
     if (this.source.mayDecide) this.body.append(h("div", { class: "row" }, box, settle));
   }
 
-  private async isStructured(): Promise<boolean> {
-    const { client, doc } = this.editor.session;
-    return (await client.call<Structure>(`/v1/docs/${doc}/structure`, { query: { limit: 1 } })).structured;
-  }
-
-  private async putBack({ item }: ConflictMark, slice: Slice): Promise<boolean> {
-    const { session } = this.editor;
-    const { version } = await session.client.read(session.doc, { fresh: true, to: 0 });
-    const body = await puttingBack(session, item, slice, version);
-    const about = clip(slice.text, 400);
-    if (body)
-      await this.source.send({ route: "structure", id: session.client.nextID(), body, about, typed: "its earlier formatting and notes" });
-    return !!body;
-  }
-
   private async settle(mark: ConflictMark, text: string): Promise<void> {
     const { id, version: base, original } = mark.item;
     const body = { base, text, author: this.editor.session.author };
     let note = "Settled. ";
     try {
-      const hasMore = text !== "" && text === mark.item.before && (await this.isStructured());
-      const slice = hasMore ? await findOriginal(this.editor.session, mark.item).catch(() => undefined) : undefined;
-      if (hasMore && !slice && !confirm(`${onlyWords} Settle it all the same?`)) return;
       await this.source.decide({ path: `conflicts/${encodeURIComponent(id)}/settle`, body, about: clip(original, 400), typed: text });
-      if (slice && !(await this.putBack(mark, slice))) note += `${onlyWords} `;
     } catch (error) {
       if (!isFinal(error)) throw error;
       if (error.status !== 409) return void (this.status.textContent = sentence(error.message));

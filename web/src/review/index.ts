@@ -74,9 +74,9 @@ export class ReviewTools {
       decide: (decision: Decision) => this.outbox.decide(decision),
       done: (mark: Mark) => this.board.hide(mark),
       reply: this.commenting.reply.bind(this.commenting),
-      compare: (mark: ConflictMark) => this.compare(mark),
+      compare: (mark: ConflictMark) => this.stepToConflict(this.board.latest(mark).from),
       counter: (mark: SuggestionMark) =>
-        askForCounter(editor, mark, (decision) => this.outbox.decide(decision).then(() => this.board.hide(mark))),
+        askForCounter(editor, this.board.latest(mark), (decision) => this.outbox.decide(decision).then(() => this.board.hide(mark))),
     };
     this.threads = new Threads(editor, actions);
     this.cards = new Cards(view.text, actions, this.threads);
@@ -227,9 +227,10 @@ export class ReviewTools {
     }
   }
 
-  private async stepToConflict(): Promise<void> {
+  /** It lists the conflict afresh, since a card stays as it is while the words are retyped. */
+  private async stepToConflict(from = this.editor.view.selection.head): Promise<void> {
     try {
-      const mark = await this.board.step(1, ["conflicts"], { from: this.editor.view.selection.head - 1, key: "~" });
+      const mark = await this.board.step(1, ["conflicts"], { from: from - 1, key: "~" });
       if (mark) this.compare(mark as ConflictMark);
       else tell("There are no conflicts.");
     } catch (error) {
@@ -242,11 +243,7 @@ export class ReviewTools {
     const step = (direction: 1 | -1) => board.step(direction, ["conflicts"]) as Promise<ConflictMark | undefined>;
     board.activate(mark.key);
     const decide = (decision: Decision) => this.outbox.decide(decision);
-    new ConflictDialog(
-      this.editor,
-      { mayDecide, decide, send: (item) => this.outbox.send(item), step, done: (settled) => board.hide(settled) },
-      mark,
-    );
+    new ConflictDialog(this.editor, { mayDecide, decide, step, done: (settled) => board.hide(settled) }, mark);
   }
 
   private redraw(): void {
