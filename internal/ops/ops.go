@@ -47,6 +47,7 @@ func Start(config node.Config) (_ *Service, err error) {
 		panic("an operation was declared for a part that is not in the table")
 	}
 	s.Node.Go(s.Admin.FollowRetention)
+	s.Node.Go(s.Admin.KeepEndingErasedHolds)
 	return s, nil
 }
 

@@ -174,6 +174,7 @@ type Answer struct {
 	Hold      *pool.Hold // after a reservation
 	Receipt   string     // if that is a debt: what an edit gives as its Hold
 	Holds     *pool.HoldList
+	Erased    []string // see ErasedWithHolds
 	Budget    *pool.BudgetUse
 }
 
