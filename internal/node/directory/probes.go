@@ -95,9 +95,32 @@ func (d *Directory) ping(p *Peer, layout *Layout, want, waiting placement.Set) {
 }
 
 func (d *Directory) hearGossip(g gossip) {
-	if g.table != nil {
-		d.Amend(func(t *placement.Table) { t.Merge(g.table) })
+	if g.table == nil {
+		return
 	}
+	working := d.working()
+	d.Amend(func(t *placement.Table) {
+		before, mine := t.Claims[d.site], t.Hosted(d.site, d.Name())
+		t.Merge(g.table)
+		for shard := range (working & mine).Each() {
+			t.Defend(d.site, shard, before[shard])
+		}
+	})
+}
+
+// working is the shards whose replicas here are active in a view in which another site has just been heard to be.
+func (d *Directory) working() (shards placement.Set) {
+	layout, now := d.Layout(), d.env.Now()
+	for shard := range layout.Mine.Each() {
+		own := d.OwnStatus(shard)
+		for site := range own.Members.Without(d.site).All() {
+			theirs, isCurrent := layout.Hosts[site][shard].Report(shard, now)
+			if isCurrent && own.Active && theirs.Active && theirs.View == own.View {
+				shards = shards.With(shard)
+			}
+		}
+	}
+	return shards
 }
 
 // HearPing answers another node's probe.
@@ -109,7 +132,7 @@ func (d *Directory) HearPing(p *Peer, message []byte) {
 	d.hearGossip(gossip)
 	layout := d.Layout()
 	news := News{
-		Wall: d.env.Wall(), ClusterID: layout.Table.ClusterID, HadDisk: d.config.HadDisk,
+		Wall: d.env.Wall(), ClusterID: layout.Table.ClusterID, HadDisk: d.config.HadDisk, SavedTable: d.saved.Load(),
 		URL: d.config.Self.URL, Build: d.config.Build, ReadsFormat: wire.NewestFormat, Flags: d.config.Flags,
 	}
 	d.mu.Lock()
@@ -131,6 +154,7 @@ const coolsIn, warmsIn = time.Second, 5 * time.Second
 // pongs is what a node remembers of its answers to another.
 type pongs struct {
 	run            uint64
+	lastPing       PingID
 	pingedAt, upAt mesh.Instant
 	long           probe.Ping // the last that was answered with many statuses
 	longAt         mesh.Instant
@@ -167,7 +191,7 @@ func (p *Peer) repeats(pong probe.Pong, now mesh.Instant) bool {
 	if ping.Run != sent.run || now.Sub(sent.pingedAt) > coolsIn {
 		*sent = pongs{run: ping.Run, upAt: now}
 	}
-	sent.pingedAt = now
+	sent.lastPing, sent.pingedAt = PingID(ping.Run+uint64(ping.Sent)), now
 	if len(pong.Statuses) < mesh.Shards/4 {
 		return false
 	}
@@ -234,4 +258,25 @@ func (d *Directory) hearForeigner(p *Peer, clusterID uint64) {
 	if outvoted := agreeing == mesh.Everyone; outvoted || !known {
 		d.env.Foreign(p, outvoted)
 	}
+}
+
+// PingID names a ping to its sender. It is the sum of that process's run and clock, so it means nothing to another process.
+type PingID uint64
+
+// noPing is not zero, which a message leaves out.
+const noPing PingID = 1
+
+// LastPing names the last ping that came from a node, and says when it did, or zero.
+func (p *Peer) LastPing() (PingID, mesh.Instant) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return max(p.pongs.lastPing, noPing), p.pongs.pingedAt
+}
+
+// SentAt says when this process sent a ping, or zero if it did not.
+func (d *Directory) SentAt(ping PingID) mesh.Instant {
+	if sent := uint64(ping) - d.config.Run; sent <= uint64(d.env.Now()) {
+		return mesh.Instant(sent)
+	}
+	return 0
 }
