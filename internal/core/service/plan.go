@@ -18,12 +18,13 @@ import (
 
 // planning is the work of giving a plain edit the structure that it leaves, which only its base can tell: see package rewrite.
 type planning struct {
-	accepts *review.Suggestion // that a decision applies, which plans it in its own way
-	begun   bool
-	isEarly bool         // it began before the document had been converted
-	long    bool         // it is done in a job, and its payer was charged beforehand
-	ended   bool         // that job has
-	moot    *atomic.Bool // the call has been answered, so that job need not start
+	accepts     *review.Suggestion // that a decision applies, which plans it in its own way
+	reformatted stored.Reformatted
+	begun       bool
+	isEarly     bool         // it began before the document had been converted
+	long        bool         // it is done in a job, and its payer was charged beforehand
+	ended       bool         // that job has
+	moot        *atomic.Bool // the call has been answered, so that job need not start
 	planned
 }
 
@@ -69,7 +70,13 @@ func (s *Service) plan(c *call, d *document.Document, edit *Edit, base mesh.Vect
 	if mustConvert || c.planning.begun {
 		return !mustConvert
 	}
-	if c.planning.begun = true; edit.IsPlanned || !c.planning.isNeeded(t, base, edit) {
+	if c.planning.begun = true; edit.IsPlanned {
+		return true
+	}
+	if c.planning.accepts == nil {
+		c.planning.reformatted = stored.ReformattedUnder(t, base, edit.Patches)
+	}
+	if c.planning.reformatted == nil && !c.planning.isNeeded(t, base, edit) {
 		return true
 	}
 	if !s.planAtOnce(c, t, edit, base) {
@@ -87,7 +94,9 @@ func (s *Service) planAtOnce(c *call, t *text.Doc, edit *Edit, base mesh.Vector)
 		return false
 	}
 	_, cost := s.config.Resources.Measure(func() {
-		finished = v.Sheet().Within(left, func(base *sheet.Sheet) { c.planning.planned = planOn(v, base, edit, c.planning.accepts, c.key) })
+		finished = v.Sheet().Within(left, func(base *sheet.Sheet) {
+			c.planning.planned = planOn(v, c.planning.reformatted.Over(base), edit, c.planning.accepts, c.key)
+		})
 	})
 	s.config.Resources.Charge(edit.payer(), cost, s.now())
 	return finished
@@ -106,6 +115,7 @@ func charsOf(edit *Edit) (chars int) {
 // planInJob charges the least that it can take first, so that one payer cannot start many.
 func (s *Service) planInJob(c *call, frozen *text.Frozen, edit *Edit, base mesh.Vector) {
 	resources, accepts, key, moot := s.config.Resources, c.planning.accepts, c.key, new(atomic.Bool)
+	reformatted := c.planning.reformatted
 	effort := time.Duration(max(charsOf(edit), mostPlannedOnTheLoop)) * timePerPlannedChar
 	resources.Charge(edit.payer(), effort, s.now())
 	c.planning.long, c.planning.moot = true, moot
@@ -117,7 +127,7 @@ func (s *Service) planInJob(c *call, frozen *text.Frozen, edit *Edit, base mesh.
 		var result planned
 		_, cost := resources.Measure(func() {
 			v := stored.At(frozen, base)
-			result = planOn(v, v.Sheet(), edit, accepts, key)
+			result = planOn(v, reformatted.Over(v.Sheet()), edit, accepts, key)
 		})
 		return job.Result{Then: func() {
 			resources.Charge(edit.payer(), cost-effort, s.now())
@@ -128,7 +138,7 @@ func (s *Service) planInJob(c *call, frozen *text.Frozen, edit *Edit, base mesh.
 	})
 }
 
-// planOn is given a version's sheet. The result depends only on that and the edit, so every copy of the edit gets the same.
+// planOn is given a version's sheet. The result depends only on that and the edit, so copies of the edit differ at most in the formatting that their sites had seen.
 func planOn(v *stored.Version, base *sheet.Sheet, edit *Edit, accepts *review.Suggestion, key uint64) planned {
 	p := planOf(base, edit, accepts, key)
 	var added text.Edit

@@ -13,11 +13,15 @@ import (
 type Overlay func(from, to int) []Span
 
 // Overlaid returns the same sheet with those keys in its looks.
-func (s *Sheet) Overlaid(keys Overlay) *Sheet { return Open(overlaid{s.source, keys}) }
+func (s *Sheet) Overlaid(keys Overlay) *Sheet { return Open(overlaid{s.source, keys, false}) }
+
+// Relooked is Overlaid, but those characters have no other keys.
+func (s *Sheet) Relooked(looks Overlay) *Sheet { return Open(overlaid{s.source, looks, true}) }
 
 type overlaid struct {
 	Source
-	keys Overlay
+	keys     Overlay
+	replaces bool
 }
 
 func (o overlaid) Runs(from, to int) iter.Seq[text.Run] {
@@ -29,6 +33,9 @@ func (o overlaid) Runs(from, to int) iter.Seq[text.Run] {
 				if len(spans) > 0 && at < spans[0].From {
 					next = min(end, spans[0].From)
 				} else if len(spans) > 0 {
+					if o.replaces {
+						look = ""
+					}
 					for key, value := range spans[0].Look.All() {
 						look = look.With(key, value)
 					}

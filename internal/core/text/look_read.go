@@ -11,10 +11,13 @@ func (r *metadata) MayHaveValues() bool { return r.hasValues }
 
 // Runs yields the looks of a range of the text at a version, clamped to its length. They cover the range exactly,
 // and neighbours differ. The document must not be edited or tidied meanwhile.
-func (d *Doc) Runs(at mesh.Vector, from, to int) iter.Seq[Run] {
+func (d *Doc) Runs(at mesh.Vector, from, to int) iter.Seq[Run] { return d.RunsAsOf(at, at, from, to) }
+
+// RunsAsOf gives those characters the looks that they have at a later version, or would have if that has deleted them.
+func (d *Doc) RunsAsOf(at, later mesh.Vector, from, to int) iter.Seq[Run] {
 	return func(yield func(Run) bool) {
 		d.use(at)
-		q := runQuery{metadata: &d.metadata, version: versionSetOf(at), at: max(from, 0), to: min(to, d.measureLen(at)), yield: yield}
+		q := runQuery{metadata: &d.metadata, version: versionSetOf(at), painted: later, at: max(from, 0), to: min(to, d.measureLen(at)), yield: yield}
 		for q.at < q.to {
 			if a, start := d.leafOf(&q.version, q.at); !q.read(d.leafAt(a), start) {
 				return
@@ -28,7 +31,7 @@ func (d *Doc) Runs(at mesh.Vector, from, to int) iter.Seq[Run] {
 func (f *Frozen) Runs(at mesh.Vector, from, to int) iter.Seq[Run] {
 	return func(yield func(Run) bool) {
 		f := f.holding(at)
-		q := runQuery{metadata: &f.metadata, version: versionSetOf(at), at: max(from, 0), to: to, yield: yield}
+		q := runQuery{metadata: &f.metadata, version: versionSetOf(at), painted: at, at: max(from, 0), to: to, yield: yield}
 		for l, start := range f.between(&q.version, q.at, to) {
 			if !q.read(l, start) {
 				return
@@ -42,7 +45,8 @@ func (f *Frozen) Runs(at mesh.Vector, from, to int) iter.Seq[Run] {
 type runQuery struct {
 	*metadata
 	version versionSet
-	at, to  int // what is left of the range
+	painted mesh.Vector // the edits whose paints count
+	at, to  int         // what is left of the range
 	yield   func(Run) bool
 	last    Run // it has not been yielded, since it may grow
 
@@ -74,7 +78,7 @@ func (q *runQuery) read(l *leaf, start int) bool {
 func (q *runQuery) readStored(looks *leafLooks, from, to int) bool {
 	for end, s := range looks.stacks.between(from, to) {
 		if s != q.stack {
-			q.stack, q.coat = s, s.all().coatAt(q.version.vector)
+			q.stack, q.coat = s, s.all().coatAt(q.painted)
 		}
 		for end, look := range looks.folded.between(from, end) {
 			if !q.add(Run{end - from, q.coat.over(look)}) {

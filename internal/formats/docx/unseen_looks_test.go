@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"testing"
 
+	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/structure/operation"
 	"quillmesh.dev/quillmesh/internal/core/structure/property"
+	"quillmesh.dev/quillmesh/internal/core/structure/rewrite"
 	"quillmesh.dev/quillmesh/internal/core/text"
 )
 
@@ -50,4 +52,18 @@ func TestFormattingThatAMoveHadNotSeenIsKeptOrListed(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestBugAPlainRewriteDropsFormattingThatIsOnItsWayFromAnotherSite(t *testing.T) {
+	known.Bug(t, "desk-14", "whether it is bold, or listed: got false")
+	o := open(t, bodyFile(paragraphsOfLines("Fees are due.\n")))
+	o.want("the error", o.Request(1, nil, operation.Operation{Op: "format", To: len("Fees"), Set: property.Look{"bold": true}}), nil)
+	e := text.Edit{Base: o.Docs[0].Version()}
+	v := o.version(0, e.Base)
+	p := v.Plan("rewrite", o.nextKey())
+	rewrite.Apply(p, []text.Patch{{Delete: len("Fees are due"), Insert: "Fees are paid"}})
+	v.EmitPlain(p, text.Editing, &e)
+	o.log(0, e)
+	o.Sync()
+	o.want("whether it is bold, or listed", o.Open(0).Sheet.LookAt(0).Get("bold") != "" || len(o.listed()) > 0, true)
 }

@@ -69,7 +69,8 @@ export interface ItemToCheck {
     | "in_cell"
     | "new_clause"
     | "unseen"
-    | "unjudged";
+    | "unjudged"
+    | "removed";
   /** What a reference would read if it followed its target. */
   value?: string;
   /** Where the clause that a typed reference means begins. Placing it there makes it a live one. */

@@ -97,6 +97,7 @@ func (p *planner) confirm(name string) error {
 	if it, found := d.lines[name]; found {
 		return p.confirmLines(it)
 	}
+	p.SetValue(vocab.RemovedPrefix+name, "")
 	if d.fields[id] != nil {
 		p.confirmField(id)
 		return nil

@@ -50,6 +50,7 @@ const (
 	NewClause  Reason = "new_clause"  // a plain edit has put several lines before a heading, and had to choose which of them are headings
 	Unseen     Reason = "unseen"      // an edit moved some words while another formatted their paragraph
 	Unjudged   Reason = "unjudged"    // a reference is out of date, but 0.3 accepted its number from the other side, who may have typed it
+	Removed    Reason = "removed"     // a person removed it, and an edit that had not seen that brought it back with its words
 )
 
 // Contents is the Kind of a table of those.
@@ -107,6 +108,9 @@ func (d *Document) fieldsToCheck() (items []Item) {
 				}
 			}
 		}
+		if it.Reason == "" && d.wasRemoved(f.ID) {
+			it.Reason = Removed
+		}
 		if f.Reason == InDoubt {
 			it.Edit = f.target.By
 		}
@@ -143,6 +147,8 @@ func (d *Document) objectsToCheck() (items []Item) {
 			continue
 		case hasRivals && (o.State == sheet.Firm || !vocab.IsShown(kind)):
 			it.State, it.Reason = sheet.Unsure.String(), Rivals
+		case o.State.IsPlaced() && d.wasRemoved(o.ID):
+			it.State, it.Reason = sheet.Unsure.String(), Removed
 		case o.State == sheet.Firm:
 			continue
 		case kind == vocab.Bookmark:

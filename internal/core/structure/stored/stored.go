@@ -20,8 +20,9 @@ import (
 type Version struct {
 	sheet     *sheet.Sheet // nil until a version of format 11 has been read
 	hasValues bool
-	old       *old         // nil unless the sheet must be made from the pins of format 11
-	suggested *review.Text // nil unless a suggestion may be waiting
+	old       *old                // nil unless the sheet must be made from the pins of format 11
+	suggested *review.Text        // nil unless a suggestion may be waiting
+	since     func() []text.Patch // gives what this site has merged since, or is nil
 }
 
 type old struct {
@@ -31,7 +32,7 @@ type old struct {
 
 // At opens a version of a frozen document.
 func At(f *text.Frozen, at mesh.Vector) *Version {
-	v := &Version{sheet: sheet.At(f, at), hasValues: f.MayHaveValues()}
+	v := &Version{sheet: sheet.At(f, at), hasValues: f.MayHaveValues(), since: func() []text.Patch { return f.Diff(at, f.Version()) }}
 	if f.MayHavePins(format11.PinKinds) && !v.findConversion(at, f.Version(), func(at mesh.Vector) *sheet.Sheet { return sheet.At(f, at) }) {
 		v.findPins(pins.At(f, at), review.FrozenTextOf(f, at))
 	}
@@ -183,15 +184,19 @@ func (v *Version) Plan(edit string, key uint64) *sheet.Plan {
 func (v *Version) Emit(p *sheet.Plan, strength text.Strength, e *text.Edit) {
 	noteStructure(p)
 	v.EmitPlain(p, strength, e)
-	v.noteMovesAndFormatting(p, strength, e)
+	v.noteForRaces(p, strength, e)
 }
 
-// noteMovesAndFormatting follows the edit's Before, since there is nothing in it to take back.
-func (v *Version) noteMovesAndFormatting(p *sheet.Plan, strength text.Strength, e *text.Edit) {
-	if v.old != nil || strength != text.Editing {
+// noteForRaces records what a concurrent edit could undo unseen. It follows the edit's Before, since there is nothing in it to take back.
+func (v *Version) noteForRaces(p *sheet.Plan, strength text.Strength, e *text.Edit) {
+	if v.old != nil {
 		return
 	}
-	values := read.MovesAndFormatting(p, cmp.Or(e.Values, &text.Values{}).Paints)
+	paints := cmp.Or(e.Values, &text.Values{}).Paints
+	values := read.Removals(p, paints, strength)
+	if strength == text.Editing {
+		maps.Copy(values, read.MovesAndFormatting(p, paints, v.since))
+	}
 	if len(values) == 0 {
 		return
 	}
@@ -201,11 +206,11 @@ func (v *Version) noteMovesAndFormatting(p *sheet.Plan, strength text.Strength, 
 	for key, value := range values {
 		p.SetValue(key, value)
 	}
-	emitValuesAgain(p, e)
+	emitValuesAgain(p, strength, e)
 }
 
-func emitValuesAgain(p *sheet.Plan, e *text.Edit) {
-	e.Values = p.Emit(text.Editing).Values
+func emitValuesAgain(p *sheet.Plan, strength text.Strength, e *text.Edit) {
+	e.Values = p.Emit(strength).Values
 	vocab.SpareComments(p.Sheet, e.Values)
 }
 
@@ -218,7 +223,7 @@ func (v *Version) EmitPlain(p *sheet.Plan, strength text.Strength, e *text.Edit)
 func (v *Version) EmitAccepted(p *sheet.Plan, s *review.Suggestion, e *text.Edit) {
 	if s.HasStructure() {
 		noteStructure(p)
-		defer v.noteMovesAndFormatting(p, s.Strength(), e)
+		defer v.noteForRaces(p, s.Strength(), e)
 	}
 	v.emit(p, s.Strength(), s.Meanings, e)
 }
@@ -239,7 +244,7 @@ func (v *Version) emit(p *sheet.Plan, strength text.Strength, meanings string, e
 	e.Before = p.ReplacedIn(v.withPinKeys(p.Base())).Encode()
 	// This comes last, so that no revert takes back a record which all that read alike share.
 	if v.old == nil && !v.IsPlain() && strength == text.Editing && read.RecordTypedCitations(p, meanings) {
-		emitValuesAgain(p, e)
+		emitValuesAgain(p, strength, e)
 	}
 }
 

@@ -41,10 +41,13 @@ func (c PartChange) SetAccepted(p *sheet.Plan, isAccepted bool) {
 // CitedPrefix begins the registers that say which clauses typed references mean. Only that of a confirmation has a "/".
 const CitedPrefix = "cited:"
 
-// ForgetVerdicts takes back the acceptances and the confirmations of which an earlier version knew nothing.
+// RemovedPrefix and an ID make the register which says that a person has taken that object or range off its words.
+const RemovedPrefix = "removed:"
+
+// ForgetVerdicts takes back the acceptances, the removals and the confirmations of which an earlier version knew nothing.
 // Any other register that it lacks is a definition or a record, and shows nothing by itself.
 func ForgetVerdicts(p *sheet.Plan, then *sheet.Sheet) {
-	for prefix, unset := range map[string]string{acceptedPrefix: "false", CitedPrefix: ""} {
+	for prefix, unset := range map[string]string{acceptedPrefix: "false", CitedPrefix: "", RemovedPrefix: ""} {
 		for key, value := range p.Base().Values(prefix) {
 			if isVerdict := prefix != CitedPrefix || strings.Contains(key, "/"); isVerdict && value != unset && then.Value(key) == "" {
 				p.SetValue(key, unset)
