@@ -45,8 +45,8 @@ func (r *Reading) hasMarkOf(sent *Reading, mark Mark) bool {
 	})
 }
 
-// hasWhatWasSent is for a file that has lost the mark. Some of our paragraphs prove nothing, since a precedent gives those to many deals.
-// It needs them all, or else a remark that was written here, or a change of ours with its date.
+// hasWhatWasSent is for a file that has lost the mark. It needs a remark from this negotiation, or a change of ours with its date,
+// or most of our paragraphs. Those are no proof, since a precedent gives them to many deals, but an ordinary reply may have nothing else.
 func (r *receiver) hasWhatWasSent() bool {
 	madeHere, sent, theirs := sayingsOf(r.doc.Comments, false), sayingsOf(r.sentFile.comments, true), sayingsOf(r.theirFile.comments, true)
 	for s := range madeHere {
@@ -61,19 +61,25 @@ func (r *receiver) hasWhatWasSent() bool {
 		}
 	}
 	has := map[string]bool{}
-	for line := range strings.Lines(r.theirFile.wordings()[0]) {
+	for line := range strings.Lines(strings.Join(r.theirFile.wordings(), "")) {
 		has[line] = true
 	}
 	return slices.ContainsFunc(r.sentFile.wordings(), func(wording string) bool {
-		return !slices.ContainsFunc(slices.Collect(strings.Lines(wording)), func(line string) bool { return !has[line] })
+		kept, lost := 0, 0
+		for line := range strings.Lines(wording) {
+			if strings.TrimSpace(line) != "" {
+				kept, lost = kept+oneIf(has[line]), lost+oneIf(!has[line])
+			}
+		}
+		return kept > lost
 	})
 }
 
-func sayingsOf(threads []*review.Comment, fromFiles bool) map[saying]bool {
+func sayingsOf(threads []*review.Comment, withImported bool) map[saying]bool {
 	all := map[saying]bool{}
 	for _, c := range threads {
 		for _, m := range append(slices.Clip(c.Replies), c.Remark) {
-			if fromFiles || !m.IsFromFile() {
+			if withImported || !isImported(&m) {
 				all[sayingOf(m)] = true
 			}
 		}

@@ -143,3 +143,9 @@ func TestOnlyTheCommentsOfAFileThatHasWhatWasSentGoOut(t *testing.T) {
 		n.want("those that then go out", len(open(t, n.send()).at(0).Comments), 1)
 	}
 }
+
+func TestTheCommentsOfAnUnmarkedReplyWithAnUntrackedChangeGoOut(t *testing.T) {
+	n := exchange(t, bodyFile(paragraphsOfLines("Acme owes 40.\nEnglish law governs.\nSigned.\n")),
+		commentedFile(t, para(objectedTo(plain("Acme owes 30.")))+paragraphsOfLines("English law governs.\nSigned.\n"), "", 1))
+	n.want("those that go out", len(open(t, n.send()).at(0).Comments), 1)
+}

@@ -137,7 +137,7 @@ func checkOwnImportIsInternal(t *testing.T, d reviewed) {
 	r.want("GET "+draft+"/next-turn/docx?against=import", "", 400)
 }
 
-// checkCommentsInDoubt receives the export of another document, which has all our paragraphs but the first.
+// checkCommentsInDoubt receives the export of another document, which has a few of our paragraphs.
 func checkCommentsInDoubt(t *testing.T, d reviewed) {
 	r, other, comments := d.sites[0], d.path+"-other", d.path+"/comments"
 	var listed struct {
@@ -148,7 +148,7 @@ func checkCommentsInDoubt(t *testing.T, d reviewed) {
 		json.Unmarshal([]byte(r.want(request, body, status).body), &listed)
 	}
 	ask("GET "+d.path+"?fresh=true", "", 200)
-	r.want("POST "+d.path+"/edits", fmt.Sprintf(`{"id":"ann:7","base":%q,"patches":[{"at":0,"insert":"Acme sells.\n"}]}`, listed.Version), 200)
+	r.want("POST "+d.path+"/edits", fmt.Sprintf(`{"id":"ann:7","base":%q,"patches":[{"at":0,"insert":%q}]}`, listed.Version, strings.Repeat("Acme sells.\n", 9)), 200)
 	ask("PUT "+other, "", 201)
 	ask("POST "+other+"/edits", fmt.Sprintf(`{"id":"zed:1","base":%q,"patches":[{"at":0,"insert":%q}]}`, listed.Version, "Zed sells.\n"+listed.Text), 200)
 	for i, words := range []string{"SHARED", "ANSWERED", "STRAY"} {
