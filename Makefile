@@ -96,7 +96,7 @@ mutants:
 # The protocol's model: every state within wide bounds, ten million random walks, and a counterexample for each weakened rule.
 model:
 	go test ./internal/check/model -v -timeout 0 -long -walks 10000000
-	go test ./internal/check/model/takeovers -v -timeout 0 -claims 3
+	go test -tags long ./internal/check/model/takeovers -v -timeout 0
 	go test ./internal/check/model/marks -v -timeout 0 -seeds 100000 -length 1 -entries 3
 	go test ./internal/check/model/precedence -v -timeout 0 -authors 3
 	go test ./internal/check/model/precedence -v -timeout 0 -replacements 3

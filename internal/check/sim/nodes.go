@@ -210,8 +210,8 @@ func (n *node) Open(shard mesh.Shard, role *reconciler.Role) *member {
 	r, err := replica.Open(replica.Config{
 		Site: n.machine.site, Shard: shard, Disk: n.disk, Board: n.board, Shared: n.shared, Limit: w.setup.Limit,
 		Rand: rand.NewPCG(w.rand.Uint64(), 0), Tuning: w.setup.Tuning, Learner: role.Learner(), Arrival: role.Arrival(), Sealing: n.sealing(shard),
-		IsWitnessed: func(partner mesh.Site, incarnation uint64) bool {
-			return n.directory.IsWitnessed(shard, partner, incarnation)
+		IsWitnessed: func(q view.Pairing) bool {
+			return n.directory.IsWitnessed(shard, q)
 		},
 	})
 	if err != nil {

@@ -295,7 +295,9 @@ type News struct {
 	HistoryNanoseconds int64                  `protobuf:"varint,11,opt,name=history_nanoseconds,json=historyNanoseconds,proto3" json:"history_nanoseconds,omitempty"`
 	ReadsFormat        uint32                 `protobuf:"varint,12,opt,name=reads_format,json=readsFormat,proto3" json:"reads_format,omitempty"`
 	// The digest of the placement table on its disk.
-	SavedTable    uint64 `protobuf:"fixed64,20,opt,name=saved_table,json=savedTable,proto3" json:"saved_table,omitempty"`
+	SavedTable uint64 `protobuf:"fixed64,20,opt,name=saved_table,json=savedTable,proto3" json:"saved_table,omitempty"`
+	// The sites all of whose nodes' tables it has heard since it started.
+	HeardWhole    uint32 `protobuf:"varint,21,opt,name=heard_whole,json=heardWhole,proto3" json:"heard_whole,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -417,6 +419,13 @@ func (x *News) GetReadsFormat() uint32 {
 func (x *News) GetSavedTable() uint64 {
 	if x != nil {
 		return x.SavedTable
+	}
+	return 0
+}
+
+func (x *News) GetHeardWhole() uint32 {
+	if x != nil {
+		return x.HeardWhole
 	}
 	return 0
 }
@@ -1865,7 +1874,7 @@ const file_internal_core_pb_node_proto_rawDesc = "" +
 	"\achanged\x18\x05 \x01(\x04R\achanged\x12-\n" +
 	"\bstatuses\x18\x06 \x03(\v2\x11.quillmesh.StatusR\bstatuses\x12\x1d\n" +
 	"\n" +
-	"same_state\x18\a \x01(\x06R\tsameState\"\x97\x03\n" +
+	"same_state\x18\a \x01(\x06R\tsameState\"\xb8\x03\n" +
 	"\x04News\x12\x18\n" +
 	"\aleaving\x18\x01 \x01(\x04R\aleaving\x12\x18\n" +
 	"\alearned\x18\x02 \x01(\x04R\alearned\x12+\n" +
@@ -1882,7 +1891,9 @@ const file_internal_core_pb_node_proto_rawDesc = "" +
 	"\x13history_nanoseconds\x18\v \x01(\x03R\x12historyNanoseconds\x12!\n" +
 	"\freads_format\x18\f \x01(\rR\vreadsFormat\x12\x1f\n" +
 	"\vsaved_table\x18\x14 \x01(\x06R\n" +
-	"savedTable\"6\n" +
+	"savedTable\x12\x1f\n" +
+	"\vheard_whole\x18\x15 \x01(\rR\n" +
+	"heardWhole\"6\n" +
 	"\x06Gossip\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\fR\x05table\"W\n" +

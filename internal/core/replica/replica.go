@@ -55,7 +55,7 @@ type Config struct {
 	Learner bool
 	Arrival view.Arrival
 	// IsWitnessed is as in a view.Config.
-	IsWitnessed func(partner mesh.Site, incarnation uint64) bool
+	IsWitnessed func(view.Pairing) bool
 
 	Location, UpgradedAt view.Location // as for view.Config
 	Secure               bool          // as for service.Config

@@ -40,7 +40,7 @@ type Config struct {
 	WaitsFor func(absent mesh.Site) bool // whether requests wait for tokens that it holds, or for its decisions
 
 	// IsWitnessed reports whether no other node of another site can have taken an incarnation's place unknown to this one. It may be nil if sites have one node each.
-	IsWitnessed func(partner mesh.Site, incarnation uint64) bool
+	IsWitnessed func(Pairing) bool
 
 	WatchersWaitFor func(absent mesh.Site) bool // whether edits are shown late for want of its marks
 

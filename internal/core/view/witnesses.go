@@ -6,16 +6,25 @@ import (
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
-// ErrUnwitnessed is why a replica on another disk cannot yet take the place of one of two voters.
+// ErrUnwitnessed is why a new incarnation cannot yet join the other of two voters.
 var ErrUnwitnessed = errors.New("a site is retired, and too few of the other two sites' nodes are heard to be sure that the silent ones have not gone on by themselves: " +
 	"start or reconnect them, or end them and run `quillmesh override` here for the retired site")
 
-// lacksWitnesses reports whether this replica's predecessor may still run, and may have gone on with another than the given site's (rule 9).
-// That takes a pledge of that site's. A replica on its predecessor's disk would know of it.
+// Pairing is a new incarnation's wish to form a view with one at another site.
+type Pairing struct {
+	Partner     mesh.Site
+	Incarnation uint64 // the partner's
+	HasMoved    bool   // the shard has come here from a neighbour
+}
+
+// lacksWitnesses reports whether a site's replica may have been replaced on the word of an earlier incarnation here, which this one cannot remember (rule 9).
+// That takes a pledge of that replica's.
 func (m *Machine) lacksWitnesses(partner mesh.Site) bool {
-	site, theirs := m.config.Site, &m.others[partner].state
-	mayHaveRival := m.state.Installed.IsZero() && theirs.Pledge == mesh.SiteSetOf(site, partner) && theirs.Disks[site] != m.state.Disk
-	return mayHaveRival && m.config.IsWitnessed != nil && !m.config.IsWitnessed(partner, theirs.Incarnation)
+	site, own, theirs := m.config.Site, &m.state, &m.others[partner].state
+	if !own.Installed.IsZero() || theirs.Pledge != mesh.SiteSetOf(site, partner) || m.config.IsWitnessed == nil {
+		return false
+	}
+	return !m.config.IsWitnessed(Pairing{partner, theirs.Incarnation, own.StandsIn || own.Whole && theirs.Disks[site] != own.Disk})
 }
 
 // mayLackWitnesses checks another's proposal, which may name a replica that has not been heard here in that state.

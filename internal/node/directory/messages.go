@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quillmesh.dev/quillmesh/internal/core/pb"
+	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/placement"
 	"quillmesh.dev/quillmesh/internal/node/probe"
 )
@@ -34,6 +35,7 @@ type News struct {
 	Build       string
 	ReadsFormat int    // the newest
 	SavedTable  uint64 // the digest of the one on its disk
+	HeardWhole  mesh.SiteSet
 	Flags
 }
 
@@ -47,7 +49,7 @@ func (n *News) proto() *pb.News {
 	return &pb.News{
 		Leaving: uint64(n.Leaving), Learned: uint64(n.Learned), Draining: n.Draining, Failing: n.Failing,
 		UnixMicroseconds: n.Wall.UnixMicro(), ClusterId: n.ClusterID, HadDisk: n.HadDisk, Url: []byte(n.URL), Build: []byte(n.Build),
-		MemoryBytes: n.MemoryBytes, HistoryNanoseconds: int64(n.History), ReadsFormat: uint32(n.ReadsFormat), SavedTable: n.SavedTable,
+		MemoryBytes: n.MemoryBytes, HistoryNanoseconds: int64(n.History), ReadsFormat: uint32(n.ReadsFormat), SavedTable: n.SavedTable, HeardWhole: uint32(n.HeardWhole),
 	}
 }
 
@@ -58,7 +60,7 @@ func newsFromProto(m *pb.News) News {
 		},
 		Wall: time.UnixMicro(m.GetUnixMicroseconds()), ClusterID: m.GetClusterId(), HadDisk: m.GetHadDisk(), ReadsFormat: int(m.GetReadsFormat()),
 		URL: string(m.GetUrl()), Build: string(m.GetBuild()), Flags: Flags{m.GetMemoryBytes(), time.Duration(m.GetHistoryNanoseconds())},
-		SavedTable: m.GetSavedTable(),
+		SavedTable: m.GetSavedTable(), HeardWhole: mesh.SiteSet(m.GetHeardWhole()),
 	}
 }
 

@@ -130,9 +130,9 @@ func (d *Directory) HearPing(p *Peer, message []byte) {
 		return
 	}
 	d.hearGossip(gossip)
-	layout := d.Layout()
+	heardWhole, layout := d.heardWhole(), d.Layout()
 	news := News{
-		Wall: d.env.Wall(), ClusterID: layout.Table.ClusterID, HadDisk: d.config.HadDisk, SavedTable: d.saved.Load(),
+		Wall: d.env.Wall(), ClusterID: layout.Table.ClusterID, HadDisk: d.config.HadDisk, SavedTable: d.saved.Load(), HeardWhole: heardWhole,
 		URL: d.config.Self.URL, Build: d.config.Build, ReadsFormat: wire.NewestFormat, Flags: d.config.Flags,
 	}
 	d.mu.Lock()

@@ -1,7 +1,7 @@
 // Package takeovers searches a model of failovers at two sites while the third is retired: see "Taking over beside a retired site" in docs/protocol.md.
 //
-// Each site has two nodes. Any node may claim the shard at any time, hear any other's table, and crash.
-// A host that is in no view forms one with the other site's host, if that has kept running. That must have been in the last view, or the shard has split.
+// Each site has two nodes. Any node may claim the shard at any time, hear any other's table, and crash. One site's disks may go back to the start.
+// A host that is in no view forms one with the other site's host, and if need be the third site. One of them must have been in the last view, or its edits are lost.
 package takeovers
 
 import (
@@ -14,29 +14,41 @@ import (
 type Weakening string
 
 const (
-	NoWitnesses    Weakening = "take over on the partner's word alone"
-	EitherHalf     Weakening = "let any half of the nodes be enough"
-	UnsavedTable   Weakening = "count a table that is not yet on disk"
-	OwnClaimOnly   Weakening = "count a table that has another host at the partner's site"
-	WithoutPartner Weakening = "leave the partner out of the witnesses"
+	NoWitnesses      Weakening = "take over on the partner's word alone"
+	EitherHalf       Weakening = "let any half of the nodes be enough"
+	OwnClaimOnly     Weakening = "count a table that has another host at the partner's site"
+	WithoutPartner   Weakening = "leave the partner out of the witnesses"
+	TrustRestarted   Weakening = "count a node that has not heard all the others since it started"
+	TrustAllPartners Weakening = "let a stand-in count all the partner's nodes, though they have restarted"
+	SpareOwnDisk     Weakening = "ask no witnesses of a host that has restarted on its own disk"
 )
 
-var Weakenings = []Weakening{NoWitnesses, EitherHalf, UnsavedTable, OwnClaimOnly, WithoutPartner}
+var Weakenings = []Weakening{NoWitnesses, EitherHalf, OwnClaimOnly, WithoutPartner, TrustRestarted, TrustAllPartners, SpareOwnDisk}
 
-const (
-	nodes   = 4 // Node n is at site n%2.
-	crashes = 1
-)
+// Node n is at site n%2.
+const nodes = 4
+
+// Bounds say how often each thing may happen.
+type Bounds struct{ Claims, Crashes uint8 }
 
 // table has the turn of each site's claim. Its two nodes alternate.
 type table [2]uint8
 
 func (t table) host(site int) int { return site + 2*int(t[site]%2) }
 
+func (t table) merged(other table) table { return table{max(t[0], other[0]), max(t[1], other[1])} }
+
+// witnesses is the nodes that have shown one its present table.
+type witnesses struct{ all, informed uint8 }
+
 type node struct {
 	table, saved table
-	witnesses    uint8 // those that have shown it this table
-	view         uint8 // that its replica has installed, or zero
+	witnesses    witnesses
+	view         uint8 // the last that was installed on its disk
+	works        bool  // its replica has installed that, and still runs
+	standsIn     bool  // it has claimed the shard since
+	isOld        bool  // its disk has gone back since
+	informed     bool  // it has heard every node since it started
 }
 
 // hasUnsavedClaim lasts for one sync. The model assumes that no node crashes just then, having told another of that claim.
@@ -46,14 +58,17 @@ func (own *node) hasUnsavedClaim(n int) bool {
 }
 
 type state struct {
-	nodes                     [nodes]node
-	lastView, claims, crashes uint8
+	nodes    [nodes]node
+	lastView uint8
+	used     Bounds
+	wentBack bool
+	first    table
 }
 
 func (s *state) learn(n int, t table) {
 	if own := &s.nodes[n]; own.table != t {
-		if own.table, own.witnesses = t, 0; t.host(n%2) != n {
-			own.view = 0
+		if own.table, own.witnesses = t, (witnesses{}); t.host(n%2) != n {
+			own.works, own.standsIn = false, false
 		}
 	}
 }
@@ -65,27 +80,28 @@ type step struct {
 }
 
 type search struct {
-	claims   uint8
+	Bounds
 	weakened Weakening
 	from     map[state]step
 	queue    []state
 }
 
-// Check visits every state with up to so many claims, and returns how many there are, or the shortest history in which the shard splits.
-func Check(claims uint8, weakened Weakening) (states int, err error) {
-	m := &search{claims: claims, weakened: weakened, from: map[state]step{}}
+// Check visits every state within some bounds, and returns how many there are, or the shortest history in which the shard splits.
+func Check(bounds Bounds, weakened Weakening) (states int, err error) {
+	m := &search{Bounds: bounds, weakened: weakened, from: map[state]step{}}
 	for _, first := range []table{{0, 0}, {1, 0}} { // The node that breaks ties is a host, or is not.
-		s := state{lastView: 1}
+		s := state{lastView: 1, first: first}
 		for n := range nodes {
-			s.nodes[n] = node{table: first, saved: first}
+			s.nodes[n] = startOf(n, first)
+			s.nodes[n].works, s.nodes[n].informed = first.host(n%2) == n, true
 		}
-		s.nodes[first.host(0)].view, s.nodes[first.host(1)].view = 1, 1
 		m.reach(s, step{})
 	}
 	for ; len(m.queue) > 0; m.queue = m.queue[1:] {
 		s := m.queue[0]
 		for n := range nodes {
 			m.gossip(s, n)
+			m.crash(s, n)
 			if splits := m.takeOver(s, n); splits {
 				return len(m.from), fmt.Errorf("%s takes over beside a host that was replaced, after %q", nameOf(n), m.historyOf(s))
 			}
@@ -96,58 +112,99 @@ func Check(claims uint8, weakened Weakening) (states int, err error) {
 
 func (m *search) gossip(s state, n int) {
 	own := s.nodes[n]
-	if next, claimed := s, own.table; s.claims < m.claims && own.table.host(n%2) != n {
+	if next, claimed := s, own.table; s.used.Claims < m.Claims && own.table.host(n%2) != n {
 		claimed[n%2]++
-		next.claims++
+		next.used.Claims++
 		next.learn(n, claimed)
+		next.nodes[n].standsIn = true
 		m.reach(next, step{s, "claims the shard of", n, own.table.host(n % 2)})
 	}
+	informed := s
 	for other, theirs := range s.nodes {
 		next := s
-		next.learn(n, table{max(own.table[0], theirs.table[0]), max(own.table[1], theirs.table[1])})
+		next.learn(n, own.table.merged(theirs.table))
 		m.reach(next, step{s, "hears", n, other})
+		informed.learn(n, informed.nodes[n].table.merged(theirs.table))
 	}
-	next := s
-	next.nodes[n].saved = own.table
-	m.reach(next, step{s, "saves the table of", n, n})
-	if next := s; s.crashes < crashes && !own.hasUnsavedClaim(n) {
-		next.nodes[n] = node{table: own.saved, saved: own.saved}
-		next.crashes++
-		m.reach(next, step{s, "restarts as", n, n})
+	informed.nodes[n].informed = true
+	m.reach(informed, step{s, "hears all but", n, n})
+}
+
+func startOf(n int, first table) node {
+	own := node{table: first, saved: first}
+	if first.host(n%2) == n {
+		own.view = 1
+	}
+	return own
+}
+
+func (m *search) crash(s state, n int) {
+	own, next := s.nodes[n], s
+	if next.used.Crashes++; next.used.Crashes > m.Crashes {
+		return
+	}
+	for _, saved := range []table{own.table, own.saved} {
+		if saved == own.table || !own.hasUnsavedClaim(n) {
+			next.nodes[n] = node{table: saved, saved: saved, view: own.view, standsIn: own.standsIn}
+			m.reach(next, step{s, "restarts as", n, n})
+		}
+	}
+	if s.wentBack {
+		return
+	}
+	next.wentBack = true
+	for _, also := range []int{n, n ^ 2} {
+		next.nodes[also] = startOf(also, s.first)
+		next.nodes[also].isOld = true
+		m.reach(next, step{s, "restarts on an old disk with", n, also})
 	}
 }
 
 func (m *search) takeOver(s state, n int) (splits bool) {
 	own, site := s.nodes[n], n%2
-	if own.table.host(site) != n || own.view != 0 {
+	if own.table.host(site) != n || own.works {
 		return false
 	}
 	for other, theirs := range s.nodes {
-		shown := theirs.saved
-		if m.weakened == UnsavedTable {
-			shown = theirs.table
-		}
-		if next := s; shown == own.table || m.weakened == OwnClaimOnly && shown[site] == own.table[site] {
-			next.nodes[n].witnesses |= 1 << other
+		if next := s; theirs.table == own.table || m.weakened == OwnClaimOnly && theirs.table[site] == own.table[site] {
+			next.nodes[other].saved = theirs.table
+			next.nodes[n].witnesses.all |= 1 << other
+			if theirs.informed || m.weakened == TrustRestarted {
+				next.nodes[n].witnesses.informed |= 1 << other
+			}
 			m.reach(next, step{s, "counts", n, other})
 		}
 	}
 	partner := own.table.host(1 - site)
-	if s.nodes[partner].view == 0 || s.nodes[partner].table.host(site) != n || !m.suffice(own.witnesses, n, partner) {
+	theirs := s.nodes[partner]
+	hasTwoBadDisks := own.standsIn && theirs.isOld // That is for rule 10.
+	if theirs.view == 0 || theirs.standsIn || hasTwoBadDisks || theirs.table.host(site) != n || theirs.table.host(1-site) != partner {
+		return false
+	}
+	if !m.isWitnessed(&own, n, partner) || !theirs.works && !m.isWitnessed(&theirs, partner, n) {
 		return false
 	}
 	next := s
 	next.lastView++
-	next.nodes[n].view, next.nodes[partner].view, next.nodes[n].witnesses = next.lastView, next.lastView, 0
+	for _, member := range []*node{&next.nodes[n], &next.nodes[partner]} {
+		member.view, member.works, member.standsIn, member.isOld, member.witnesses = next.lastView, true, false, false, witnesses{}
+	}
 	m.reach(next, step{s, "forms a view with", n, partner})
-	return s.nodes[partner].view != s.lastView
+	return max(own.view, theirs.view) != s.lastView
 }
 
-func (m *search) suffice(witnesses uint8, n, partner int) bool {
-	count, partners := bits.OnesCount8(witnesses), uint8(0b101)<<(partner%2)
-	hasBoth := witnesses&(1<<n) != 0 && (witnesses&(1<<partner) != 0 || m.weakened == WithoutPartner)
-	breaksTie := witnesses&1 != 0 || m.weakened == EitherHalf
-	return hasBoth && (witnesses&partners == partners || 2*count > nodes || 2*count == nodes && breaksTie) || m.weakened == NoWitnesses
+func (m *search) isWitnessed(own *node, n, partner int) bool {
+	w, partners := own.witnesses, uint8(0b101)<<(partner%2)
+	if m.weakened == NoWitnesses || m.weakened == SpareOwnDisk && own.view != 0 && !own.standsIn {
+		return true
+	}
+	hasBoth := w.all&(1<<n) != 0 && (w.all&(1<<partner) != 0 || m.weakened == WithoutPartner)
+	count, breaksTie := bits.OnesCount8(w.informed), w.informed&1 != 0 || m.weakened == EitherHalf
+	ofPartners := w.all
+	if own.standsIn && w.all != 1<<nodes-1 && m.weakened != TrustAllPartners {
+		ofPartners = w.informed
+	}
+	return hasBoth && (ofPartners&partners == partners || 2*count > nodes || 2*count == nodes && breaksTie)
 }
 
 func (m *search) reach(next state, by step) {

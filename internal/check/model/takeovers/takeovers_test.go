@@ -1,24 +1,21 @@
-//go:build !race
+//go:build long
 
 package takeovers
 
-import (
-	"flag"
-	"testing"
-)
+import "testing"
 
-var claims = flag.Uint("claims", 2, "how many claims to search; three take 3 GB")
-
-func TestTwoTakeoversNeverBothGoOn(t *testing.T) {
-	states, err := Check(uint8(*claims), "")
-	if t.Logf("%d states", states); err != nil {
-		t.Error(err)
+func TestNoViewIsFormedWithAHostThatWasReplaced(t *testing.T) {
+	for _, bounds := range []Bounds{{Claims: 2, Crashes: 1}, {Claims: 1, Crashes: 2}, {Claims: 3}} {
+		states, err := Check(bounds, "")
+		if t.Logf("%+v: %d states", bounds, states); err != nil {
+			t.Error(err)
+		}
 	}
 }
 
 func TestEveryRuleIsNeeded(t *testing.T) {
 	for _, weakened := range Weakenings {
-		_, err := Check(2, weakened)
+		_, err := Check(Bounds{Claims: 2, Crashes: 1}, weakened)
 		if t.Logf("If we %s: %v", weakened, err); err == nil {
 			t.Errorf("nothing breaks if we %s", weakened)
 		}
