@@ -53,7 +53,11 @@ func (m *Mesh) SendBulk(to string, topic Topic, payload []byte) {
 func (m *Mesh) sendLarge(to string, topic Topic, about Copy, payload []byte) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	l, now := m.links[to], m.now()
+	m.queueLarge(to, topic, about, payload, m.now())
+}
+
+func (m *Mesh) queueLarge(to string, topic Topic, about Copy, payload []byte, now time.Duration) {
+	l := m.links[to]
 	k := chunk{largeMessage: largeMessage{m.config.Self, to, rand.Uint64(), topic, len(payload)}, Copy: about, queuedAt: now}
 	if l == nil || about.Answers != 0 && m.isAnswering(k) {
 		return
@@ -134,7 +138,7 @@ func (c *conn) handleChunk(r *wire.Reader) {
 	if k.to != m.config.Self {
 		m.relayChunk(c.link, k)
 	} else if m.knows(k.from) {
-		m.config.Arriving(k.from)
+		m.config.Arriving(k.from, k.size)
 		if k.isCopy() {
 			m.inflow.add(len(k.data), m.now())
 		}
