@@ -93,7 +93,7 @@ func (c *comparer) unequal(old, new run) (gaps []Hunk) {
 	for a, b := range redline.Unequal(old.keys(c.old), keys, mostSteps) {
 		gaps = append(gaps, Hunk{Old: Span{a[0], a[1]}, New: Span{b[0], b[1]}})
 	}
-	c.slideOffFixed(gaps, new, keys)
+	c.widenToTwins(gaps, new, keys)
 	return Join(gaps, func(a, b Hunk) bool { return old.cut(a.Old.To, b.Old.From).span().Len() == b.Old.From-a.Old.To })
 }
 

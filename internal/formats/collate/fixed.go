@@ -46,27 +46,22 @@ func (c *comparer) fixedCutBy(hunks []Hunk) (cut []Span) {
 	return slices.Compact(cut)
 }
 
-// slideOffFixed moves each gap that only adds blocks along their like neighbours, if it can so leave out all that are fixed.
-func (c *comparer) slideOffFixed(gaps []Hunk, new run, keys []string) {
-	isFixed := func(blocks Span) bool { return c.cutsFixed([]Hunk{{New: new.cut(blocks.From, blocks.To).span()}}) }
-	for i, gap := range gaps {
-		room := Span{0, len(keys)}
-		if i > 0 {
-			room.From = gaps[i-1].New.To
-		}
-		if i+1 < len(gaps) {
-			room.To = gaps[i+1].New.From
-		}
-		for _, step := range []int{-1, 1} {
-			for by := step; gap.Old.Len() == 0 && isFixed(gaps[i].New); by += step {
-				slid, back := Span{gap.New.From + by, gap.New.To + by}, max(0, step)
-				if slid.From < room.From || slid.To > room.To || keys[slid.From-back] != keys[slid.To-back] {
-					break
-				}
-				if !isFixed(slid) {
-					gaps[i] = Hunk{Old: Span{gap.Old.From + by, gap.Old.To + by}, New: slid}
+// widenToTwins gives each gap a neighbouring block that reads as one of its fixed ones, since that may have taken its partner.
+func (c *comparer) widenToTwins(gaps []Hunk, new run, keys []string) {
+	for i := range gaps {
+		gap := &gaps[i]
+		isTwin := func(neighbour int) bool {
+			for k := gap.New.From; k < gap.New.To; k++ {
+				if keys[k] == keys[neighbour] && c.cutsFixed([]Hunk{{New: new.all[k].Span}}) {
+					return true
 				}
 			}
+			return false
+		}
+		if gap.New.From > 0 && (i == 0 || gaps[i-1].New.To < gap.New.From) && isTwin(gap.New.From-1) {
+			gap.Old.From, gap.New.From = gap.Old.From-1, gap.New.From-1
+		} else if gap.New.To < len(keys) && (i+1 == len(gaps) || gap.New.To < gaps[i+1].New.From) && isTwin(gap.New.To) {
+			gap.Old.To, gap.New.To = gap.Old.To+1, gap.New.To+1
 		}
 	}
 }

@@ -33,15 +33,20 @@ func (t *tally) add(what string, n int) {
 	t.counts[what] += n
 }
 
+// wantFewRefusals allows none in a short run.
+func (t *tally) wantFewRefusals(test *testing.T) {
+	for _, kind := range []string{ordinaryDeal, wildDeal, tableDeal} {
+		if refused, turns := t.counts[kind+" turns refused"], t.counts[kind+" turns"]; refused > turns/1000 {
+			test.Errorf("%d of %d %s turns were refused", refused, turns, kind)
+		}
+	}
+}
+
 func TestRandomDealsBreakNoLaw(t *testing.T) {
 	counted := &tally{counts: map[string]int{}}
 	t.Cleanup(func() {
 		t.Log(counted.counts)
-		for _, kind := range []string{ordinaryDeal, wildDeal, tableDeal} {
-			if refused, turns := counted.counts[kind+" turns refused"], counted.counts[kind+" turns"]; refused > turns/1000 {
-				t.Errorf("%d of %d %s turns were refused", refused, turns, kind)
-			}
-		}
+		counted.wantFewRefusals(t)
 	})
 	for seed := *firstDeal; seed < *firstDeal+*deals; seed++ {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
@@ -53,26 +58,40 @@ func TestRandomDealsBreakNoLaw(t *testing.T) {
 
 func TestTheDealsThatOnceBrokeALawKeepThemAll(t *testing.T) {
 	for kind, seeds := range map[string][]uint64{
-		"a note lies among their changes":             {281, 380, 529, 718, 1116, 1954},
-		"their changes are recorded again":            {92, 263, 268, 936, 1002, 1635, 1781},
-		"our note parts a change of formatting":       {1624},
-		"they accept a change that reads as the text": {101941},
-		"our reference replaces their words":          {787, 1081, 100278},
-		"they delete all the words of our note":       {2241},
-		"hidden words end the text":                   {598},
-		"a decision leaves words behind the last end": {5617},
-		"notes at one place keep their order":         {6332, 8213, 9179},
-		"a reply comes again beside outdated changes": {4956, 9653},
-		"a row is in two pieces":                      {9417},
-		"we delete a cell, and add a column":          {9830},
-		"a note begins with a space":                  {5939},
-		"changes of one date touch":                   {4753, 5864},
-		"they take back our rows, or add a cell":      {2731, 2826, 3806},
+		"a note lies among their changes":                {281, 380, 529, 718, 1116, 1954},
+		"their changes are recorded again":               {92, 263, 268, 936, 1002, 1635, 1781},
+		"our note parts a change of formatting":          {1624},
+		"they accept a change that reads as the text":    {101941},
+		"our reference replaces their words":             {787, 1081, 100278},
+		"they delete all the words of our note":          {2241},
+		"hidden words end the text":                      {598},
+		"a decision leaves words behind the last end":    {5617},
+		"notes at one place keep their order":            {6332, 8213, 9179},
+		"a reply comes again beside outdated changes":    {4956, 9653},
+		"a row is in two pieces":                         {9417, 212576},
+		"we delete a cell, and add a column":             {9830},
+		"a note begins with a space":                     {5939},
+		"changes of one date touch":                      {4753, 5864},
+		"a change follows the implied last end":          {102851, 110297, 116330},
+		"hidden words lie at the end, or before a table": {21140, 112883, 122906},
+		"a note ends with a space":                       {106971, 106972, 107677, 113064, 115887, 122329, 201180},
+		"a change replaces words with the same":          {103264, 125743, 127048, 129574},
+		"our note lies in the second of two changes":     {128163},
+		"they change a reference that is renumbered":     {119554, 203116},
+		"our words lie before their cells":               {113649, 113658, 123958, 128487, 200295, 200820, 200929, 201511, 212710},
+		"we have moved their insertion into a cell":      {200042, 200326, 200962, 201285},
+		"their deletion cuts a row in two":               {200057, 200537, 212765, 217941},
+		"their paragraph cuts a table in two":            {211441},
+		"both sides add an empty cell":                   {202262},
+		"our change reaches out of a reference":          {218909},
+		"they take back our rows, or add a cell":         {2731, 2826, 3806},
 	} {
 		for _, seed := range seeds {
 			t.Run(fmt.Sprint(kind, " ", seed), func(t *testing.T) {
 				t.Parallel()
-				playDeal(t, seed, &tally{counts: map[string]int{}})
+				counted := &tally{counts: map[string]int{}}
+				playDeal(t, seed, counted)
+				counted.wantFewRefusals(t)
 			})
 		}
 	}

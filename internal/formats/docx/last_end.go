@@ -7,7 +7,6 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
-	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/formats/collate"
 )
 
@@ -24,7 +23,7 @@ func (w *weave) trackLastEnd(lines []line) []line {
 		return lines
 	}
 	above := &ended[len(ended)-1]
-	if w.dropsLastEnd != nil && len(ended) < len(lines) && !slices.ContainsFunc(last.pieces, func(p piece) bool { return p.isShown() && isProposed(p.tracking) }) {
+	if w.dropsLastEnd != nil && len(ended) < len(lines) && !slices.ContainsFunc(last.pieces, func(p piece) bool { return p.isShown() && !p.isUnseen && isProposed(p.tracking) }) {
 		return withoutLastEnd(ended, last, w.dropsLastEnd)
 	}
 	by := cmp.Or(above.mark.deleted, above.mark.inserted)
@@ -130,5 +129,5 @@ func (r *receiver) beforeLastEnd(hunks []collate.Hunk) []collate.Hunk {
 // endsWithHiddenWords is true if the last line is written even without any others.
 func (r *receiver) endsWithHiddenWords() bool {
 	s := r.doc.Sheet
-	return slices.ContainsFunc(s.Objects(s.Len(), s.Len()), func(o sheet.Object) bool { return o.Side == text.Right && vocab.KindOf(s, o.ID) == vocab.Hidden })
+	return slices.ContainsFunc(s.Objects(s.Len(), s.Len()), func(o sheet.Object) bool { return vocab.KindOf(s, o.ID) == vocab.Hidden })
 }

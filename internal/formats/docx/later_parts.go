@@ -57,17 +57,40 @@ func (e *exporter) withTheirChanges(xml string, content sheet.Props) string {
 		return xml
 	}
 	held, s := draftOfHolder(e.doc.Sheet, content, e.pending), e.storyOf(xml)
-	written, proposed := draftOfStory(s.Pieces, nil).view(isAgreed), held.view(isProposed)
-	renumbering := collate.Compare(held.view(isAgreed).Text, written.Text)
+	written, agreed, proposed := draftOfStory(s.Pieces, nil).view(isAgreed), held.view(isAgreed), held.view(isProposed)
+	renumbering, end := collate.Compare(agreed.Text, written.Text), len(agreed.Words)-1-len(lastSpaces(agreed.Words))
+	offset := func(at int) int {
+		return written.runesBefore(collate.Follow(renumbering, min(at, end))) + max(0, at-end)
+	}
+	s = e.withLastSpaces(s, lastSpaces(agreed.Words))
 	var patches []story.Patch
 	pending := slices.Collect(maps.Keys(e.pending))
 	looks := looksIn(vocab.SliceOf(content), func(look text.Look) bool { return vocab.IsThere(e.doc.Sheet, look, pending...) })
 	for _, c := range held.changes(isAgreed, isProposed) {
-		if from, to := written.runesBefore(collate.Follow(renumbering, c.Old.From)), written.runesBefore(collate.Follow(renumbering, c.Old.To)); c.by.isLater {
+		if from, to := offset(c.Old.From), offset(c.Old.To); c.by.isLater {
 			patches = append(patches, story.Patch{At: from, Delete: to - from, Insert: c.New.Of(proposed.Words), By: c.by.withAnyID(), Restyle: restyleBy(looks[proposed.runesBefore(c.New.From):])})
 		}
 	}
 	return e.renumbered(e.withFields(s.Revise(story.AsAgreed, patches), content, isProposed, story.AsProposed))
+}
+
+// lastSpaces are those before the end of a part's last paragraph.
+func lastSpaces(words string) string {
+	words = strings.TrimSuffix(words, "\n")
+	return words[len(strings.TrimRight(words, " ")):]
+}
+
+// withLastSpaces puts back those that a part is written without. A pending change may delete them, or follow them.
+func (e *exporter) withLastSpaces(s *story.Story, spaces string) *story.Story {
+	const added = "spaces" // an attribute that no file's own change has
+	words := s.Words(story.AsAgreed)
+	if len(lastSpaces(words)) >= len(spaces) {
+		return s
+	}
+	xml := s.Revise(story.AsAgreed, []story.Patch{{At: len(words), Insert: spaces[len(lastSpaces(words)):], By: " " + added + `="1"`}})
+	return e.storyOf(story.Decide(ooxml.Scan(xml, "w:").Next(), func(_ int, n *ooxml.Node) story.Verdict {
+		return story.Accepted * story.Verdict(oneIf(n.Attr(added) != ""))
+	}))
 }
 
 // trackedAgainst marks all in which some XML differs from a part of theirs. It tracks the way to their words, and then turns those changes round.

@@ -68,11 +68,8 @@ func TestBugOurDeletedRowNoLongerBeginsItsSpanInATurn(t *testing.T) {
 }
 
 func TestBugAFewRandomDealsBreakALaw(t *testing.T) {
-	known.Bug(t, "turn-edges-1", "outdated|the list after the same file came back|accepting all their suggestions has")
-	for _, seed := range []uint64{
-		21140, 102851, 102859, 103264, 106971, 106972, 107677, 110297, 112883, 113064, 113649, 113658,
-		115887, 116330, 119554, 122329, 122906, 123958, 125743, 127048, 128163, 128487, 129574,
-	} {
+	known.Bug(t, "turn-edges-1", "the list after the same file came back")
+	for _, seed := range []uint64{102859} {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) { playDeal(t, seed, &tally{counts: map[string]int{}}) })
 	}
 }

@@ -34,7 +34,7 @@ func sharedCells(a, b []grid.Container) int {
 }
 
 // outline leaves out the paragraphs that are there only because Word needs them.
-func (v *view) outline(isFiller func(collate.Span) bool) (o outline) {
+func (v *view) outline(fillers []collate.Span) (o outline) {
 	var above []grid.Container
 	from := 0
 	for a, end := range v.within(collate.Span{To: len(v.Words)}) {
@@ -42,7 +42,7 @@ func (v *view) outline(isFiller func(collate.Span) bool) (o outline) {
 			continue
 		}
 		words, path := collate.Span{From: from, To: end.To}, withoutWrappers(v.lineOf(a).path)
-		if from = end.To; words.Len() == 1 && (v.closesCell(end.From) || isFiller(words)) {
+		if from = end.To; words.Len() == 1 && (v.closesCell(end.From) || collate.Meets(fillers, words)) {
 			continue
 		}
 		o.keys, o.spans, above = append(o.keys, fmt.Sprint(len(path), sharedCells(above, path), " ", words.Of(v.Words))), append(o.spans, words), path

@@ -70,6 +70,7 @@ type receiver struct {
 	comparison // of the bodies
 	agreed     *view
 	ours       []collate.Hunk // from what was sent to that
+	carried    []review.Range // of the text: words that the sent file showed going with a change that stays
 	widened    []collate.Span // of their wording: see withRightCells
 	ourReaches []collate.Span
 	between    []collate.Hunk // from their wording to the agreed text
@@ -210,6 +211,9 @@ func (r *receiver) compare() error {
 
 func (r *receiver) findOurs() {
 	r.ours = collate.Compare(r.sent.Text, r.agreed.Text)
+	if len(r.ours) > 0 && r.sent.Words == r.agreed.Words && slices.Equal(r.sent.outline(nil).keys, r.agreed.outline(nil).keys) {
+		r.ours = nil // A pending paragraph had cut a table in two.
+	}
 	r.ourReaches = collate.Reaches(r.sent.Words, r.agreed.Words, r.ours)
 }
 
@@ -246,17 +250,18 @@ func (r *receiver) tidy(hunks []collate.Hunk) []collate.Hunk {
 		return h.By == 0 && h.Old.Of(sent)+h.New.Of(wording) == "\n" && !isFiller(r.sent, r.wording, h)
 	}
 	hunks = collate.Join(hunks, func(a, b collate.Hunk) bool { return a.Old.To == b.Old.From && (isBareEnd(a) || isBareEnd(b)) })
+	wasSent := map[collate.Span]bool{}
+	for _, c := range r.sentChanges() {
+		wasSent[c.Old] = true
+	}
 	hunks = slices.DeleteFunc(hunks, func(h collate.Hunk) bool {
-		return h.Old.Of(sent) == h.New.Of(wording) && !strings.Contains(h.Old.Of(sent), "\n") &&
+		stillReplacesObject := h.By != 0 && wasSent[h.Old] && r.sent.wordsIn(h.Old) != h.Old.Of(sent) // Any two notes read alike here.
+		return !stillReplacesObject && h.Old.Of(sent) == h.New.Of(wording) && !strings.Contains(h.Old.Of(sent), "\n") &&
 			leadsTo(r.sent.atomAt(h.Old.From).field) == leadsTo(r.wording.atomAt(h.New.From).field)
 	})
 	hunks = withRedirections(r.sent, r.wording, hunks)
 
 	// Word tracks a new paragraph by the end of the one before. Here that end is the earlier paragraph, which references name.
-	wasSent := map[collate.Span]bool{}
-	for _, c := range r.sentChanges() {
-		wasSent[c.Old] = true
-	}
 	for i, h := range hunks {
 		if wasSent[h.Old] || min(h.Old.Len(), h.New.Len()) > 0 {
 			continue

@@ -97,6 +97,7 @@ func (r *receiver) suggestBookmark(name string, at int) {
 	}
 	r.theirs = slices.Insert(r.theirs, i, collate.Hunk{Old: collate.Span{From: from, To: from + length}, New: collate.Span{From: at, To: at + length}})
 	r.translator.bookmarks[at] = append(r.translator.bookmarks[at], name)
+	r.between = collate.Compose(collate.Invert(r.theirs), r.ours)
 }
 
 // placeBookmark is given the rest of their paragraph. It does nothing if the agreed text has none of that.

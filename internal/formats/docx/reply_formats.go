@@ -2,6 +2,7 @@ package docx
 
 import (
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 	"sort"
@@ -26,9 +27,14 @@ func (r *receiver) suggestFormats() error {
 	back := collate.Invert(r.theirs)
 	asSent := newTranslator(r.wording.draft, r.sent.draft, sheet.NewPlan(sheet.Empty(), "", unloggedKey), matches(r.wording, r.sent, back))
 	isKept := r.keepFormats(back, asSent)
+	for _, c := range r.changes { // What replaces these has their formatting, even if it reads the same.
+		for at := c.From; at < c.To; at++ {
+			isKept[at] = true
+		}
+	}
 	var closed, looks, paragraphs []reformatting
 	passed := 0 // in their wording
-	for m := range matches(r.wording, r.agreed, r.between) {
+	for m := range r.keptByBoth(back) {
 		theirLine, ourLine, from := r.wording.lineOf(m.old), r.agreed.lineOf(m.new), collate.Follow(back, m.Old.From)
 		theirs, ours := r.wording.pieceOf(m.old), r.agreed.pieceOf(m.new)
 		for a, s := range r.sent.within(collate.Span{From: from, To: from + m.Old.Len()}) {
@@ -48,7 +54,7 @@ func (r *receiver) suggestFormats() error {
 				}
 				continue
 			}
-			if sent == nil || theirs.text == "" || sent.text == "" || ours.text == "" {
+			if theirs.text == "" || sent.text == "" || ours.text == "" {
 				continue
 			}
 			wanted, was := r.wording.shownLook(theirs.format.look, theirLine.props), r.sent.shownLook(sent.format.look, sentLine.props)
@@ -101,6 +107,24 @@ func (r *receiver) suggestFormats() error {
 	return nil
 }
 
+// keptByBoth matches their wording with the agreed text. It cuts a match where both sides have deleted the same words, so that each was sent in one piece.
+func (r *receiver) keptByBoth(back []collate.Hunk) iter.Seq[match] {
+	return func(yield func(match) bool) {
+		for m := range matches(r.wording, r.agreed, r.between) {
+			for ; len(back) > 0 && back[0].Old.From < m.Old.To; back = back[1:] {
+				if first, n := m, back[0].Old.From-m.Old.From; n > 0 {
+					if first.Hunk, m.Hunk = shifted(m.Hunk, 0, n-m.Old.Len()), shifted(m.Hunk, n, 0); !yield(first) {
+						return
+					}
+				}
+			}
+			if !yield(m) {
+				return
+			}
+		}
+	}
+}
+
 // spareOurs leaves out of what is to be set in a paragraph all that only we have changed since it was sent.
 func spareOurs(set map[string]string, sent, theirs, ours shape) {
 	if theirs.style == sent.style && ours.style != sent.style {
@@ -120,11 +144,11 @@ func spareOurs(set map[string]string, sent, theirs, ours shape) {
 func (r *receiver) keepFormats(back []collate.Hunk, asSent *translator) map[int]bool {
 	pending := slices.DeleteFunc(slices.Clone(r.earlier), func(s *review.Suggestion) bool { return s.Guards[0].Effect == "" || s.Outdated })
 	if len(pending) == 0 {
-		return nil
+		return map[int]bool{}
 	}
 	var words []review.Range
 	ends, passed := map[review.Range]bool{}, 0
-	for m := range matches(r.wording, r.agreed, r.between) {
+	for m := range r.keptByBoth(back) {
 		from := collate.Follow(back, m.Old.From)
 		for a, s := range r.sent.within(collate.Span{From: from, To: from + m.Old.Len()}) {
 			if p := r.sent.pieceOf(a); p != nil && p.text == "" && m.Old.From <= passed { // An object parts no words.
@@ -149,7 +173,8 @@ func (r *receiver) keepFormats(back []collate.Hunk, asSent *translator) map[int]
 	for _, s := range pending {
 		span := s.Span()
 		i := sort.Search(len(words), func(i int) bool { return words[i].To >= span.To })
-		if ends[span] || span.From < span.To && i < len(words) && words[i].From <= span.From {
+		isCarried := span.From < span.To && slices.ContainsFunc(r.carried, func(c review.Range) bool { return c.From <= span.From && span.To <= c.To })
+		if ends[span] || isCarried || span.From < span.To && i < len(words) && words[i].From <= span.From {
 			r.stays[s], isKept[span.From] = true, true
 			for at := span.From; at < span.To; at++ {
 				isKept[at] = true

@@ -66,6 +66,10 @@ func (r *receiver) cutAsPending(c *cluster, parts []trackedChange) (isCut bool) 
 		within.From, shift = p.Old.To, h.New.To-p.Old.To
 	}
 	if isCut = keepsCells(within); isCut {
+		end := len(r.agreed.Words)
+		if i := slices.IndexFunc(cut, func(h collate.Hunk) bool { return h.Old.To == end }); i >= 0 && cut[i].Old.From == end && r.impliesLastEnd() {
+			cut[i] = shifted(cut[i], -1, 0) // Nothing can follow an end that the text does not have, so it writes that.
+		}
 		c.wanted, c.goesOn = cut, goesOn
 	}
 	return isCut

@@ -69,7 +69,7 @@ func (r *receiver) isOutOfOrder(c *cluster) bool {
 		for _, s := range c.earlier {
 			g := s.Guards[0]
 			end := g.From + g.Offset + len([]rune(g.Words))
-			if t := g.Tracked; t != nil && len(s.Guards) == 1 && s.On == "" && t.Inserted.Len()+len(t.Inserted.Objects) > 0 && !c.removes(o.ID) &&
+			if t := g.Tracked; t != nil && len(s.Guards) == 1 && s.On == "" && (t.Inserted.Len()+len(t.Inserted.Objects) > 0 || g.From < o.At && o.At < end) && !c.removes(o.ID) &&
 				(o.At < end && o.Order >= t.Order || o.At > end && o.Order < t.Order+len(t.Inserted.Objects)) {
 				return true
 			}

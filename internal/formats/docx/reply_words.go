@@ -9,6 +9,7 @@ import (
 	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/structure/read"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/formats/collate"
 	"quillmesh.dev/quillmesh/internal/ooxml/story"
@@ -40,12 +41,15 @@ func (r *receiver) suggestWords() error {
 			}
 		}
 		replacesEnd := func(h collate.Hunk) bool { return strings.Contains(h.Old.Of(r.agreed.Words), "\n") }
-		isWithdrawn := len(c.wanted) == 0 && slices.ContainsFunc(c.pending, replacesEnd) // It reads as the text does, and would outdate their changes of formatting.
-		c.isAsItWas = !isWithdrawn && len(c.revised) == 0 && r.hasSameResult(c, proposed) && r.hasSameCells(c, proposed) && !r.gainsBookmark(c, landmarks)
+		keepsEnd := !slices.ContainsFunc(c.wanted, replacesEnd) && slices.ContainsFunc(c.pending, replacesEnd) // Their file may have given that other formatting.
+		c.isAsItWas = !keepsEnd && len(c.revised) == 0 && r.hasSameResult(c, proposed) && r.hasSameCells(c, proposed) && !r.gainsBookmark(c, landmarks)
 	}
 	clusters = r.joinAroundEnds(clusters, proposed, landmarks)
 	r.keepUntouched(clusters)
 	for i, c := range clusters {
+		if r.hasSameResult(c, proposed) {
+			r.carried = append(r.carried, review.Range{From: c.From, To: r.offsetOf(c.pending[0].Old.From)})
+		}
 		if c.isAsItWas || len(c.wanted) == 0 || r.ctx.Err() != nil {
 			continue
 		}
@@ -203,7 +207,13 @@ func (r *receiver) offsetOf(at int) int {
 	case p.text == "":
 		return r.weave.agreedOffset(p.at)
 	}
-	return r.weave.agreedOffset(p.at + utf8.RuneCountInString(r.agreed.Words[r.agreed.starts[r.agreed.indexAt(at-1)]:at]))
+	end := r.weave.agreedOffset(p.at + utf8.RuneCountInString(r.agreed.Words[r.agreed.starts[r.agreed.indexAt(at-1)]:at]))
+	if p.deleted != nil && end == r.weave.agreedOffset(p.at) { // The new number of a reference that they would delete is woven in before the old one.
+		if i := slices.IndexFunc(r.weave.fields, func(f read.Field) bool { return f.From == end && f.Value != "" }); i >= 0 {
+			return r.weave.fields[i].To
+		}
+	}
+	return end
 }
 
 func (r *receiver) rangeOf(s collate.Span) review.Range {

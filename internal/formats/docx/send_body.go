@@ -33,11 +33,13 @@ func (s *sending) track(lines []line) []line {
 	keepRowsWhole(lines)
 	keepEndsOfCells(lines)
 	s.keepOutOfCells(lines)
+	s.rejoinRows(lines)
+	s.partCutRows(lines)
 	ours := newDraft(s.doc, s.file, lines, letters, inOurObjects(s.ImportIsOurs), func(string, tracking) bool { return false }).view(isProposed)
 
 	pending := ours.insertions()
 	hunks := withRedirections(theirs, ours, collate.Compare(theirs.Text, ours.Text, pending...), pending...)
-	t := tracker{sending: s, theirWording: theirs, ours: ours, hunks: hunks, hasFillers: s.theirs.addsFillers()}
+	t := tracker{sending: s, theirWording: theirs, ours: ours, hunks: partedAtFields(theirs, ours, hunks), hasFillers: s.theirs.addsFillers()}
 	t.translator = newTranslator(theirs.draft, ours.draft, s.plan, matches(theirs, ours, hunks))
 	t.compareKept()
 	lines = t.fitted(t.rewrite(), letters)
@@ -62,6 +64,27 @@ func withRedirections(old, new *view, hunks []collate.Hunk, fixed ...collate.Spa
 	hunks = append(collate.Join(redirected, func(a, b collate.Hunk) bool { return a.Old.To == b.Old.From && a.New.To == b.New.From }), hunks...)
 	slices.SortStableFunc(hunks, func(a, b collate.Hunk) int { return cmp.Or(a.Old.From-b.Old.From, a.New.From-b.New.From) })
 	return hunks
+}
+
+// partedAtFields cuts each hunk that reaches out of a field of which some words stay. Otherwise rejecting it would leave plain words in that field, for Word to overwrite.
+func partedAtFields(old, new *view, hunks []collate.Hunk) (parted []collate.Hunk) {
+	restOfField := func(v *view, s collate.Span) int {
+		before := v.atomAt(s.From - 1)
+		for a, part := range v.within(s) {
+			if before == nil || before.field == "" || a.field != before.field {
+				return part.From
+			}
+		}
+		return s.To
+	}
+	for _, h := range hunks {
+		if was, is := restOfField(old, h.Old), restOfField(new, h.New); was < h.Old.To && is > h.New.From {
+			parted = append(parted, collate.Hunk{Old: collate.Span{From: h.Old.From, To: was}, New: collate.Span{From: h.New.From, To: is}})
+			h.Old.From, h.New.From = was, is
+		}
+		parted = append(parted, h)
+	}
+	return parted
 }
 
 // A tracker writes our lines again, with the hunks that turn their wording into those.

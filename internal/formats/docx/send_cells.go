@@ -28,9 +28,61 @@ func isSameCell(a, b *line) bool {
 
 // fitToWord changes nothing of what any of the ways reads.
 func (s *sending) fitToWord(lines []line) []line {
+	s.rejoinRows(lines)
 	lines = s.shareLastEnds(lines)
 	s.keepOutOfCells(lines)
 	return lines
+}
+
+// rejoinRows moves a line up to the rest of its row, past lines that no way has together with it. Those would cut the row in two.
+func (s *sending) rejoinRows(lines []line) {
+	waysOf := func(l line) ways {
+		all := s.waysOf(l.mark)
+		for _, p := range l.pieces {
+			if p.isShown() && !p.isUnseen {
+				all |= s.waysOf(p.tracking)
+			}
+		}
+		return all
+	}
+	lastOf := map[grid.Container]int{}
+	for i, l := range lines {
+		path := withoutWrappers(l.path)
+		if len(path) == 0 {
+			continue
+		}
+		at := i
+		if last, isBegun := lastOf[path[len(path)-2]]; isBegun && !slices.ContainsFunc(lines[last+1:i], func(between line) bool { return waysOf(between)&waysOf(l) != 0 }) {
+			at = last + 1
+			copy(lines[at+1:], lines[at:i])
+			lines[at] = l
+		}
+		for ; at <= i; at++ {
+			for _, c := range lines[at].path {
+				lastOf[c] = at
+			}
+		}
+	}
+}
+
+// partCutRows makes a row of each later piece of one that others cut in two, as a file must.
+func (s *sending) partCutRows(lines []line) {
+	var above []grid.Container
+	ids := map[grid.Container]uint64{}
+	for i, l := range lines {
+		for k, c := range l.path {
+			if _, isBegun := ids[c]; !isBegun {
+				ids[c] = c.ID
+			} else if c.Kind == grid.Row && !slices.Contains(above, c) {
+				ids[c] = newContainerID(s.plan)
+			}
+			if ids[c] != c.ID {
+				lines[i].path = slices.Clone(lines[i].path)
+				lines[i].path[k].ID = ids[c]
+			}
+		}
+		above = l.path
+	}
 }
 
 // shareLastEnds gives each cell one last end for all the ways that have that cell, in the place of the last that each way had.
@@ -149,11 +201,11 @@ func (s *sending) keepOutOfCells(lines []line) {
 		for _, p := range l.pieces {
 			needed := map[int]ways{}
 			for k, stays := range all {
-				if stays(p.tracking) && p.isShown() && !p.isUnseen {
+				if stays(p.tracking) && p.isShown() && (!p.isUnseen || len(l.path) == 0) {
 					needed[homes[k][i]] |= 1 << k
 				}
 			}
-			if len(needed) < 2 {
+			if len(needed) < 2 || p.isUnseen { // Hidden words need no copies, but Word would keep an end for them.
 				home := slices.Max(append(slices.Collect(maps.Keys(needed)), i))
 				carried[home] = append(carried[home], p)
 				continue
@@ -193,18 +245,17 @@ func (t *tracker) fitted(lines []line, letters alphabet) []line {
 	draftOf := func(lines []line) *draft {
 		return newDraft(t.doc, t.file, lines, letters, inOurObjects(t.ImportIsOurs), func(string, tracking) bool { return false })
 	}
-	none := func(collate.Span) bool { return false }
-	accepted := draftOf(lines).view(isProposed).outline(none)
+	accepted := draftOf(lines).view(isProposed).outline(nil)
 	lines = t.fitToWord(lines)
 	written := draftOf(inWrittenCells(lines))
 	check := func(way func(tracking) bool, wanted outline) {
 		v := written.view(way)
-		for _, s := range append(v.outline(none).differences(wanted), v.crossings()...) {
+		for _, s := range append(v.outline(nil).differences(wanted), v.crossings()...) {
 			t.unlawful = append(t.unlawful, t.agreedAround(v, s))
 		}
 	}
-	check(t.ourWay, t.ours.view(isAgreed).outline(none))
-	check(t.theirWay, t.theirWording.outline(func(s collate.Span) bool { return collate.Meets(t.fillers, s) }))
+	check(t.ourWay, t.ours.view(isAgreed).outline(nil))
+	check(t.theirWay, t.theirWording.outline(t.fillers))
 	check(isProposed, accepted)
 	for _, l := range t.unmarkable(lines) {
 		at := t.weave.agreedOffset(l.end)

@@ -166,7 +166,7 @@ func (t *translator) path(theirs []grid.Container) []grid.Container {
 	if path, found := t.containers[c.ID]; found {
 		return path
 	}
-	made := grid.Container{Kind: c.Kind, ID: keyOf(t.plan.NewID())>>12 | grid.FirstNewID, Line: c.Line}
+	made := grid.Container{Kind: c.Kind, ID: newContainerID(t.plan), Line: c.Line}
 	if c.Kind == grid.Cell {
 		made.Line = cmp.Or(t.columns[[2]uint64{theirs[len(theirs)-3].ID, c.Line}], c.Line)
 	}
@@ -181,6 +181,8 @@ func (t *translator) path(theirs []grid.Container) []grid.Container {
 	t.containers[c.ID] = append(slices.Clip(t.path(theirs[:len(theirs)-1])), made)
 	return t.containers[c.ID]
 }
+
+func newContainerID(p *sheet.Plan) uint64 { return keyOf(p.NewID())>>12 | grid.FirstNewID }
 
 // keyOf makes a number of a new ID.
 func keyOf(id sheet.ID) uint64 { return xxhash.Sum64String(string(id)) }
