@@ -321,6 +321,9 @@ func (t Text) placeInText(list []*Suggestion) {
 		}
 		s.Outdated = !s.placeAmong(bounds[s.boundID(0)], bounds[s.boundID(0)+1], edges[group]) || s.head.Kind == outdatedHead || isTangled
 	}
+	for _, s := range list {
+		s.Outdated = s.Outdated || t.hasLostAColumn(s)
+	}
 	t.outdateParts(list)
 }
 

@@ -2,11 +2,9 @@ package docx
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 
 	"quillmesh.dev/quillmesh/internal/check/known"
-	"quillmesh.dev/quillmesh/internal/core/structure/operation"
 )
 
 func TestBugAPlainEditCannotAddAFirstRow(t *testing.T) {
@@ -15,24 +13,6 @@ func TestBugAPlainEditCannotAddAFirstRow(t *testing.T) {
 	o.Patch(0, len("Fees\n"), 0, "Fee\nsix\n")
 	cells := o.paragraph("six").Cells
 	o.want("whether it is in the second column, or listed", len(cells) == 1 && cells[0].Column == 1 || o.isListed("table"), true)
-}
-
-func TestBugTheirNewRowKeepsAColumnThatWeHaveDeleted(t *testing.T) {
-	known.Bug(t, "deals-7", "whether it is outdated: got false")
-	n := exchange(t, fileOfCells("Rent|ten‖Tax|two"), fileOfCells("Rent|ten‖Tax|two‖Duty|six"))
-	at, _ := n.find("Rent")
-	n.operate(operation.Operation{Op: "delete_column", At: at})
-	n.want("whether it is outdated", n.at(0).Suggestions[0].Outdated, true)
-}
-
-func TestBugOurDeletedRowNoLongerBeginsItsSpanInATurn(t *testing.T) {
-	known.Bug(t, "papers-4", "whether the struck cell begins a span: got false")
-	first := fileOfRows(taxRow + freightRow + dutyRow)
-	n := &talks{opened: open(t, first), theirs: first}
-	at, _ := n.find("Tax")
-	n.operate(operation.Operation{Op: "delete_row", At: at})
-	before, _, _ := strings.Cut(partsOf(t, n.send())[mainPart], "Buyer pays")
-	n.want("whether the struck cell begins a span", strings.Contains(before, `"restart"`), true)
 }
 
 func TestBugAFewRandomDealsBreakALaw(t *testing.T) {

@@ -246,6 +246,9 @@ func (e *exporter) tagsOf(b, table *grid.Block) (tag, before, end string) {
 			before += markers
 		}
 	}
+	if e.turn != nil {
+		before = e.turn.withTheirSpan(b, before)
+	}
 	t := e.laterTracking(b)
 	if own, isTracked := e.trackedRows[b.ID]; isTracked && b.Kind == grid.Row && e.isPending(b) {
 		t = own

@@ -202,11 +202,13 @@ func (r *receiver) compare() error {
 	r.dropEndsOfTheFile()
 	r.theirs = r.withRightCells(r.tidy(r.theirs))
 	common := matches(r.wording, r.agreed, collate.Compose(collate.Invert(r.theirs), r.ours))
+	asSent := matches(r.wording, r.sent, collate.Invert(r.theirs))
 	r.theirs = r.beforeLastEnd(r.theirs)
 	r.between = collate.Compose(collate.Invert(r.theirs), r.ours)
 	into := *now
 	into.doc = read.Open(r.plan.Sheet) // That has the lists which the translator defines.
 	r.translator = newTranslator(returned, &into, r.plan, common)
+	r.translator.learnSent(asSent)
 	r.translator.isComputed = r.theirNumbers()
 	return nil
 }

@@ -50,9 +50,9 @@ func (r *receiver) placesOf(file *Reading, body *view, toAgreed []collate.Hunk) 
 	return func(c *review.Comment) (review.Range, string, string) {
 		anchor, isInBody := anchors[c.Extra[1:]]
 		if !isInBody {
-			anchor = inNotes()[c.Extra[1:]]
+			anchor.Span = inNotes()[c.Extra[1:]]
 		}
-		return r.rangeOf(following(toAgreed, anchor)), excerpt(body.wordsIn(anchor)), body.paragraphAround(anchor.From).Of(body.Words)
+		return r.rangeOf(anchor.following(toAgreed)), excerpt(body.wordsIn(anchor.Span)), body.paragraphAround(anchor.From).Of(body.Words)
 	}
 }
 
@@ -318,24 +318,51 @@ func following(hunks []collate.Hunk, s collate.Span) collate.Span {
 	return collate.Span{From: from, To: to}
 }
 
-// anchors gives the span of each comment, by its ID in the file.
-func (v *view) anchors() map[string]collate.Span {
-	spans, hasEnded, next := map[string]collate.Span{}, map[string]bool{}, 0
+// An anchor is where a comment lies in a view. It may also begin or end on words that the view leaves out.
+type anchor struct {
+	collate.Span
+	beginsStruck, endsStruck bool
+}
+
+// following also has the words that the hunks bring back at such an end.
+func (a anchor) following(hunks []collate.Hunk) collate.Span {
+	s := following(hunks, a.Span)
+	for _, h := range hunks[sort.Search(len(hunks), func(i int) bool { return hunks[i].Old.From >= a.From }):] {
+		if h.Old.From > a.To {
+			break
+		}
+		if a.beginsStruck && h.Old.From == a.From || a.endsStruck && h.Old.From == a.To {
+			s = collate.Span{From: min(s.From, h.New.From), To: max(s.To, h.New.To)}
+		}
+	}
+	return s
+}
+
+// anchors gives that of each comment, by its ID in the file.
+func (v *view) anchors() map[string]anchor {
+	anchors, firstAtoms, hasEnded, next := map[string]anchor{}, map[string]int{}, map[string]bool{}, 0
+	find := func(atom int) (at int, isStruck bool) {
+		i, isShown := slices.BinarySearch(v.shown, int32(atom))
+		return v.starts[i], !isShown
+	}
 	for i, l := range v.lines {
 		for j, p := range l.pieces {
 			id := p.item[keyComment]
 			if id == "" || hasEnded[id] {
 				continue
 			}
-			for next < len(v.shown) && cmp.Or(int(v.atoms[v.shown[next]].line)-i, int(v.atoms[v.shown[next]].piece)-j) < 0 {
+			for next < len(v.atoms) && cmp.Or(int(v.atoms[next].line)-i, int(v.atoms[next].piece)-j) < 0 {
 				next++
 			}
-			s, hasBegun := spans[id]
-			if !hasBegun {
-				s.From = v.starts[next]
+			a, hasBegun := anchors[id]
+			if a.To, _ = find(next); !hasBegun {
+				a.From, firstAtoms[id] = a.To, next
+			} else if next > firstAtoms[id] {
+				_, a.beginsStruck = find(firstAtoms[id])
+				_, a.endsStruck = find(next - 1)
 			}
-			spans[id], hasEnded[id] = collate.Span{From: s.From, To: v.starts[next]}, p.kind != commentStart
+			anchors[id], hasEnded[id] = a, p.kind != commentStart
 		}
 	}
-	return spans
+	return anchors
 }

@@ -8,6 +8,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/structure/grid"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
@@ -34,7 +35,8 @@ type sending struct {
 	unlawful    []review.Range // see tracker.fitted
 	isPreviewed map[string]bool
 	theirs      *Reading
-	theirNotes  map[sheet.ID]*part // by our notes, those that theirs have been found to be
+	theirSpans  map[grid.Container]string // see spanOf, for the cells that their wording has
+	theirNotes  map[sheet.ID]*part        // by our notes, those that theirs have been found to be
 }
 
 // ImportedFile is the one from which a document came, or nil.

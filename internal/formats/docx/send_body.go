@@ -43,6 +43,7 @@ func (s *sending) track(lines []line) []line {
 	t.translator = newTranslator(theirs.draft, ours.draft, s.plan, matches(theirs, ours, hunks))
 	t.compareKept()
 	lines = t.fitted(t.rewrite(), letters)
+	t.findTheirSpans()
 	s.trackFields(lines)
 	s.previewBody(lines)
 	s.err = cmp.Or(s.err, s.file.addCarried(s.plan.Sheet))

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"iter"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
@@ -35,9 +34,11 @@ type translator struct {
 	hasLostMark  bool
 
 	// For a reply:
-	inOurNotes map[string]bool // see withoutStrangeProperties
-	isComputed vocab.IsComputedNumber
-	bookmarks  map[int][]string // those that their new words bring, by where they lie in their wording
+	sentRows    map[uint64]bool    // of their file, those that were sent
+	sentColumns map[[2]uint64]bool // likewise
+	inOurNotes  map[string]bool    // see withoutStrangeProperties
+	isComputed  vocab.IsComputedNumber
+	bookmarks   map[int][]string // those that their new words bring, by where they lie in their wording
 }
 
 // newTranslator is given all that their draft, as the old one, has in common with ours.
@@ -87,7 +88,7 @@ func (t *translator) learnPath(theirs, ours []grid.Container) {
 			continue
 		}
 		if t.containers[theirs[next].ID] = ours[: i+1 : i+1]; c.Kind == grid.Cell {
-			t.columns[[2]uint64{theirs[next-2].ID, theirs[next].Line}] = c.Line
+			t.columns[grid.ColumnOf(theirs[:next+1])] = c.Line
 		}
 		next++
 	}
@@ -160,6 +161,19 @@ func (t *translator) isSameCell(theirs, ours []grid.Container) bool {
 	return len(theirs) == len(ours) && (len(ours) == 0 || slices.Equal(withoutWrappers(t.containers[theirs[len(theirs)-1].ID]), ours))
 }
 
+// noColumn is a line that no table has. It stands for a column that we have deleted since it was sent.
+const noColumn = 1
+
+// learnSent is given all that their wording, as the old one, has in common with what was sent.
+func (t *translator) learnSent(common iter.Seq[match]) {
+	t.sentRows, t.sentColumns = map[uint64]bool{}, map[[2]uint64]bool{}
+	for m := range common {
+		if path := withoutWrappers(t.from.lineOf(m.old).path); m.old.key == "\n" && len(path) > 0 {
+			t.sentRows[path[len(path)-2].ID], t.sentColumns[grid.ColumnOf(path)] = true, true
+		}
+	}
+}
+
 // path makes the tables, rows and cells that the document lacks.
 func (t *translator) path(theirs []grid.Container) []grid.Container {
 	if len(theirs) == 0 {
@@ -170,14 +184,17 @@ func (t *translator) path(theirs []grid.Container) []grid.Container {
 		return path
 	}
 	made := grid.Container{Kind: c.Kind, ID: newContainerID(t.plan), Line: c.Line}
-	if c.Kind == grid.Cell {
-		made.Line = cmp.Or(t.columns[[2]uint64{theirs[len(theirs)-3].ID, c.Line}], c.Line)
-	}
 	def := t.from.doc.Definition(c.Def)
+	if column := grid.ColumnOf(theirs); c.Kind == grid.Cell {
+		made.Line = cmp.Or(t.columns[column], c.Line)
+		if t.sentColumns[column] && !t.sentRows[theirs[len(theirs)-2].ID] {
+			made.Line, def = cmp.Or(t.columns[column], noColumn), def.With(property.Props{grid.CellInColumn: made.Name()})
+		}
+	}
 	properties := elementsOf(ooxml.Parse(untracked(ooxml.Parse(def[keyXML]))), nil)
 	properties.nodes = slices.DeleteFunc(properties.nodes, func(n *ooxml.Node) bool { return !strings.HasSuffix(n.Name, "Pr") || !isPlainWord(n) })
 	if properties.get("tcPr").Child("vMerge") != nil {
-		def = def.With(property.Props{grid.CellID: strconv.FormatUint(made.ID, 10)})
+		def = def.With(property.Props{grid.CellID: made.Name()})
 	}
 	made.Def = t.builder.Define(def.With(property.Props{keyXML: properties.String(), keyOpen: "", keyClose: "", keyTracked: ""}))
 	t.builder.Mark(0, 0, []grid.Container{made}) // That records the definition's use.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -214,5 +215,56 @@ func TestTheirEmptyCellIsNotTakenForOurs(t *testing.T) {
 		n.operate(operation.Operation{Op: "insert_column", At: at, After: beside == "Rent"})
 		n.sendLawfully()
 		n.want("what cannot be shown", len(n.previewed.Displaced()), 0)
+	}
+}
+
+func TestTheirNewRowIsOutdatedOnceWeDeleteOneOfItsColumns(t *testing.T) {
+	first, reply := fileOfCells("Rent|ten|now‖Tax|two|later"), fileOfCells("Rent|ten|now‖Tax|two|later‖Duty|six|never")
+	for op, isOutdated := range map[string]bool{"delete_column": true, "delete_row": false, "insert_column": false, "merge_cells": false} {
+		for _, cell := range []string{"Rent", "ten"} {
+			for _, replyIsFirst := range []bool{true, false} {
+				n := &talks{opened: open(t, first), theirs: first}
+				if n.send(); replyIsFirst {
+					n.receive(reply)
+				}
+				at, _ := n.find(cell)
+				if n.operate(operation.Operation{Op: op, At: at}); !replyIsFirst {
+					n.receive(reply)
+				}
+				n.want(fmt.Sprintln("whether it is outdated after", op, cell, replyIsFirst), n.at(0).Suggestions[0].Outdated, isOutdated)
+			}
+		}
+	}
+}
+
+// spansIn says how each row's first cell lies in a span, once our changes are accepted or rejected.
+func spansIn(t *testing.T, file []byte, accepts func(string) bool) (spans []string) {
+	r := resolver{accepts: accepts}
+	for _, row := range treeOf(partsOf(t, file)[mainPart]).child("body", "tbl").Children {
+		tcPr := row.child("tc", "tcPr")
+		if change := tcPr.child("tcPrChange"); change.Children != nil && !accepts(change.attr("author")) {
+			tcPr = change.child("tcPr")
+		}
+		if span := tcPr.child("vMerge"); row.XMLName.Local == "tr" && !slices.ContainsFunc(row.child("trPr").Children, r.takesAway) {
+			spans = append(spans, span.XMLName.Local+strings.TrimPrefix(span.attr("val"), "continue"))
+		}
+	}
+	return spans
+}
+
+func TestRejectingOurChangeOfRowsBringsTheirSpansBack(t *testing.T) {
+	seller := mergedRow(` w:val="restart"`, plain("Seller pays"), "Packing")
+	for _, rows := range []string{taxRow + freightRow + dutyRow, taxRow + freightRow, seller + taxRow + freightRow} {
+		for _, op := range []string{"delete_row", "insert_row"} {
+			for _, row := range []string{"Tax", "Freight"} {
+				n := &talks{opened: open(t, fileOfRows(rows)), theirs: fileOfRows(rows)}
+				at, _ := n.find(row)
+				n.operate(operation.Operation{Op: op, At: at})
+				sent := n.sendLawfully()
+				n.want("the spans without "+op+" at "+row, spansIn(t, sent, them), spansIn(t, n.theirs, them))
+				n.want("the spans with it", spansIn(t, sent, us), spansIn(t, n.export(true), us))
+				n.want("what is new when it comes back", n.receive(sent), ReplyCounts{})
+			}
+		}
 	}
 }

@@ -147,6 +147,9 @@ func TestTheirCommentGoesBackOnTheWordsThatItWasAbout(t *testing.T) {
 	for words, file := range map[string][]byte{
 		"Audit.":     commentedFile(t, fees+para(objectedTo(plain("Audit.")))+term, plain("Net."), 1),
 		"TermLength": commentedFile(t, fees+para(del(2, plain("Term")), objectedTo(ins(2, plain("Length"))), plain(".")), plain("Net."), 1),
+		"Term":       commentedFile(t, fees+para(objectedTo(del(2, plain("Term"))), plain(".")), plain("Net."), 1),
+		"TermSpan":   commentedFile(t, fees+para(objectedTo(del(2, plain("Term"))), ins(2, plain("Span")), plain(".")), plain("Net."), 1),
+		"Term.":      commentedFile(t, fees+para(objectedTo(plain("Term")+del(2, plain(".")))), plain("Net."), 1),
 		"due.":       commentedFile(t, fees+term, objectedTo(plain("Net.")), 1),
 	} {
 		n := exchange(t, withNotes(partsOf(t, bodyFile(fees+term)), plain("Net.")), file)

@@ -31,6 +31,7 @@ const (
 	CellShade    = "shade"
 	CellMerged   = "merged" // "true" if it continues the cell above
 	CellID       = "cell"   // that of the one new cell which is in a span of rows as this says. Any other is only modelled on it
+	CellInColumn = "column"  // the Name of the one new cell that was suggested for a column which its table had
 )
 
 // Container is one step of a paragraph's path.
@@ -53,6 +54,19 @@ func LineOf(column int) uint64 { return uint64(column+1) * lineStep }
 
 // IsNew reports whether the container was made by an edit. Its Def, if any, is then that of the one it was modelled on.
 func (c Container) IsNew() bool { return c.ID >= FirstNewID }
+
+// Name is its ID, as a definition has that.
+func (c Container) Name() string { return strconv.FormatUint(c.ID, 10) }
+
+// ColumnOf gives the ID of the table and the line of the cell that ends a path.
+func ColumnOf(path []Container) (column [2]uint64) {
+	for _, c := range path {
+		if column[1] = c.Line; c.Kind == Table {
+			column[0] = c.ID
+		}
+	}
+	return column
+}
 
 // Block is a container with what it holds.
 type Block struct {
@@ -165,7 +179,7 @@ func (defs definitions) layOut(table *Block) {
 }
 
 func (defs definitions) isFromFile(cell *Block) bool {
-	return !cell.IsNew() || defs(cell.Def)[CellID] == strconv.FormatUint(cell.ID, 10)
+	return !cell.IsNew() || defs(cell.Def)[CellID] == cell.Name()
 }
 
 // linesOf gives a row's cells lines that rise, even if concurrent edits have left them in another order.
