@@ -294,8 +294,10 @@ type News struct {
 	MemoryBytes        int64                  `protobuf:"varint,10,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
 	HistoryNanoseconds int64                  `protobuf:"varint,11,opt,name=history_nanoseconds,json=historyNanoseconds,proto3" json:"history_nanoseconds,omitempty"`
 	ReadsFormat        uint32                 `protobuf:"varint,12,opt,name=reads_format,json=readsFormat,proto3" json:"reads_format,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The digest of the placement table on its disk.
+	SavedTable    uint64 `protobuf:"fixed64,20,opt,name=saved_table,json=savedTable,proto3" json:"saved_table,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *News) Reset() {
@@ -408,6 +410,13 @@ func (x *News) GetHistoryNanoseconds() int64 {
 func (x *News) GetReadsFormat() uint32 {
 	if x != nil {
 		return x.ReadsFormat
+	}
+	return 0
+}
+
+func (x *News) GetSavedTable() uint64 {
+	if x != nil {
+		return x.SavedTable
 	}
 	return 0
 }
@@ -1182,7 +1191,9 @@ func (*PolicyMessage_Ask_) isPolicyMessage_Kind() {}
 type CallExtension struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// What the asker knows of other sites' answers, as JSON, if it is cut off from them.
-	Marks         []byte `protobuf:"bytes,15,opt,name=marks,proto3" json:"marks,omitempty"`
+	Marks []byte `protobuf:"bytes,15,opt,name=marks,proto3" json:"marks,omitempty"`
+	// The receiver's ping from which the request's lease counts, or zero if it has none.
+	LeaseFrom     uint64 `protobuf:"fixed64,14,opt,name=lease_from,json=leaseFrom,proto3" json:"lease_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1222,6 +1233,13 @@ func (x *CallExtension) GetMarks() []byte {
 		return x.Marks
 	}
 	return nil
+}
+
+func (x *CallExtension) GetLeaseFrom() uint64 {
+	if x != nil {
+		return x.LeaseFrom
+	}
+	return 0
 }
 
 type PlacementTable_Claim struct {
@@ -1847,7 +1865,7 @@ const file_internal_core_pb_node_proto_rawDesc = "" +
 	"\achanged\x18\x05 \x01(\x04R\achanged\x12-\n" +
 	"\bstatuses\x18\x06 \x03(\v2\x11.quillmesh.StatusR\bstatuses\x12\x1d\n" +
 	"\n" +
-	"same_state\x18\a \x01(\x06R\tsameState\"\xf6\x02\n" +
+	"same_state\x18\a \x01(\x06R\tsameState\"\x97\x03\n" +
 	"\x04News\x12\x18\n" +
 	"\aleaving\x18\x01 \x01(\x04R\aleaving\x12\x18\n" +
 	"\alearned\x18\x02 \x01(\x04R\alearned\x12+\n" +
@@ -1862,7 +1880,9 @@ const file_internal_core_pb_node_proto_rawDesc = "" +
 	"\fmemory_bytes\x18\n" +
 	" \x01(\x03R\vmemoryBytes\x12/\n" +
 	"\x13history_nanoseconds\x18\v \x01(\x03R\x12historyNanoseconds\x12!\n" +
-	"\freads_format\x18\f \x01(\rR\vreadsFormat\"6\n" +
+	"\freads_format\x18\f \x01(\rR\vreadsFormat\x12\x1f\n" +
+	"\vsaved_table\x18\x14 \x01(\x06R\n" +
+	"savedTable\"6\n" +
 	"\x06Gossip\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\fR\x05table\"W\n" +
@@ -1967,9 +1987,11 @@ const file_internal_core_pb_node_proto_rawDesc = "" +
 	"\x05stamp\x18\x06 \x01(\x06R\x05stamp\x1a!\n" +
 	"\x03Ask\x12\x1a\n" +
 	"\bproposal\x18\x01 \x01(\fR\bproposalB\x06\n" +
-	"\x04kind\"%\n" +
+	"\x04kind\"D\n" +
 	"\rCallExtension\x12\x14\n" +
-	"\x05marks\x18\x0f \x01(\fR\x05marksB*Z(quillmesh.dev/quillmesh/internal/core/pbb\x06proto3"
+	"\x05marks\x18\x0f \x01(\fR\x05marks\x12\x1d\n" +
+	"\n" +
+	"lease_from\x18\x0e \x01(\x06R\tleaseFromB*Z(quillmesh.dev/quillmesh/internal/core/pbb\x06proto3"
 
 var (
 	file_internal_core_pb_node_proto_rawDescOnce sync.Once
