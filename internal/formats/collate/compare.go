@@ -32,7 +32,7 @@ type comparer struct {
 
 // Compare gives the hunks that turn one text into another. It keeps the fixed spans of the new one whole, if the old has their words there.
 func Compare(old, new Text, fixed ...Span) []Hunk {
-	c := comparer{old: old.Words, new: new.Words, fixed: fixed, steps: mostSteps}
+	c := comparer{old: old.Words, new: new.Words, fixed: byLine(fixed, new.Words), steps: mostSteps}
 	oldBlocks, newBlocks := run{old.Blocks, 0}, run{new.Blocks, 0}
 	c.blocks(oldBlocks, newBlocks)
 	oldRest, newRest := Span{oldBlocks.span().To, len(old.Words)}, Span{newBlocks.span().To, len(new.Words)}
@@ -100,10 +100,15 @@ func (c *comparer) unequal(old, new run) (gaps []Hunk) {
 // blocks compares all that a body or a cell holds.
 func (c *comparer) blocks(old, new run) {
 	first := len(c.hunks)
+	c.gaps(old, new)
+	c.holdTables(old, new, first)
+	c.keepLastEnd(old, new, first)
+}
+
+func (c *comparer) gaps(old, new run) {
 	for _, gap := range c.unequal(old, new) {
 		c.sparingFixed(old.cut(gap.Old.From, gap.Old.To), new.cut(gap.New.From, gap.New.To), c.mixed)
 	}
-	c.keepLastEnd(old, new, first)
 }
 
 // keepLastEnd has whole paragraphs come or go by the end of the one before them, if they are the last. Word keeps the last end whatever is decided.

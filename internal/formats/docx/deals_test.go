@@ -84,6 +84,7 @@ func TestTheDealsThatOnceBrokeALawKeepThemAll(t *testing.T) {
 		"their paragraph cuts a table in two":            {211441},
 		"both sides add an empty cell":                   {202262},
 		"our change reaches out of a reference":          {218909},
+		"we move a clause past their new row":            {221034, 222466, 223794, 224193},
 		"they take back our rows, or add a cell":         {2731, 2826, 3806},
 	} {
 		for _, seed := range seeds {

@@ -16,8 +16,8 @@ func TestBugAPlainEditCannotAddAFirstRow(t *testing.T) {
 }
 
 func TestBugAFewRandomDealsBreakALaw(t *testing.T) {
-	known.Bug(t, "turn-edges-1", "the list after the same file came back")
-	for _, seed := range []uint64{102859} {
+	known.Bug(t, "turn-edges-1", "was outdated|the list after the same file came back")
+	for _, seed := range []uint64{102859, 220315, 225864} {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) { playDeal(t, seed, &tally{counts: map[string]int{}}) })
 	}
 }

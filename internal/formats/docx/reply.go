@@ -70,6 +70,7 @@ type receiver struct {
 	comparison // of the bodies
 	agreed     *view
 	ours       []collate.Hunk // from what was sent to that
+	replaced   []review.Range // of the text, by their changes of words
 	carried    []review.Range // of the text: words that the sent file showed going with a change that stays
 	widened    []collate.Span // of their wording: see withRightCells
 	ourReaches []collate.Span

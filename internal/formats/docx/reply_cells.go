@@ -47,3 +47,13 @@ func (r *receiver) withRightCells(hunks []collate.Hunk) []collate.Hunk {
 	}
 	return hunks
 }
+
+// needsDeletedColumn is true of a hunk that adds a row with a column which we have deleted since it was sent.
+func (r *receiver) needsDeletedColumn(h collate.Hunk) bool {
+	for a := range r.wording.within(h.New) {
+		if cell := withoutWrappers(r.wording.lineOf(a).path); a.key == "\n" && r.translator.isForSentColumn(cell) && r.translator.columns[grid.ColumnOf(cell)] == 0 {
+			return true
+		}
+	}
+	return false
+}

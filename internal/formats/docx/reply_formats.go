@@ -27,7 +27,7 @@ func (r *receiver) suggestFormats() error {
 	back := collate.Invert(r.theirs)
 	asSent := newTranslator(r.wording.draft, r.sent.draft, sheet.NewPlan(sheet.Empty(), "", unloggedKey), matches(r.wording, r.sent, back))
 	isKept := r.keepFormats(back, asSent)
-	for _, c := range r.changes { // What replaces these has their formatting, even if it reads the same.
+	for _, c := range r.replaced { // What replaces these has their formatting, even if it reads the same.
 		for at := c.From; at < c.To; at++ {
 			isKept[at] = true
 		}

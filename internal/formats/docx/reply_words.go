@@ -71,6 +71,11 @@ func (r *receiver) suggestWords() error {
 			}
 		}
 	}
+	for _, c := range clusters {
+		for _, h := range c.wanted {
+			r.replaced = append(r.replaced, r.rangeOf(h.Old))
+		}
+	}
 	return nil
 }
 
@@ -129,7 +134,7 @@ func (r *receiver) follow(proposed *view, pending, parts []collate.Hunk) (wanted
 			continue
 		}
 		from, to := collate.Follow(r.ours, h.Old.From), collate.Follow(r.ours, h.Old.To)
-		if !collate.Meets(r.ourReaches, h.Old) && !undoesRewording(h) {
+		if !collate.Meets(r.ourReaches, h.Old) && !undoesRewording(h) && !r.needsDeletedColumn(h) {
 			wanted = append(wanted, collate.Hunk{Old: collate.Span{From: from, To: from + h.Old.Len()}, New: h.New, By: h.By})
 			continue
 		}

@@ -39,7 +39,7 @@ func (s *sending) track(lines []line) []line {
 
 	pending := ours.insertions()
 	hunks := withRedirections(theirs, ours, collate.Compare(theirs.Text, ours.Text, pending...), pending...)
-	t := tracker{sending: s, theirWording: theirs, ours: ours, hunks: partedAtFields(theirs, ours, hunks), hasFillers: s.theirs.addsFillers()}
+	t := tracker{sending: s, theirWording: theirs, ours: ours, allHunks: hunks, hunks: partedAtFields(theirs, ours, hunks), hasFillers: s.theirs.addsFillers()}
 	t.translator = newTranslator(theirs.draft, ours.draft, s.plan, matches(theirs, ours, hunks))
 	t.compareKept()
 	lines = t.fitted(t.rewrite(), letters)
@@ -93,6 +93,7 @@ type tracker struct {
 	*sending
 	translator         *translator
 	theirWording, ours *view
+	allHunks           []collate.Hunk
 	hunks              []collate.Hunk // that have not been passed
 	formerly           []formerLook   // likewise
 	hasFillers         bool           // their file may
@@ -148,17 +149,38 @@ func (t *tracker) rewrite() []line {
 				t.writeShown(l, next)
 				shown = shown[1:]
 			case j == len(l.pieces):
-				t.endLine(*l)
+				struck := *l
+				if len(l.path) == 0 && l.mark.deleted != nil && t.isAmongOurs(l, next) {
+					struck.mark.inserted = cmp.Or(l.mark.inserted, t.as)
+				}
+				t.endLine(struck)
 			default:
 				if next != nil && l.pieces[j].beginsField() && t.isOutsideFields() {
 					t.writeDeleted(l, false)
 				}
-				t.pieces = append(t.pieces, l.pieces[j])
+				p := l.pieces[j]
+				if p.deleted != nil && p.isShown() && t.isAmongOurs(l, next) {
+					p.inserted = cmp.Or(p.inserted, t.as)
+				}
+				t.pieces = append(t.pieces, p)
 			}
 		}
 	}
 	t.writeDeleted(&line{}, true)
 	return t.out
+}
+
+// isAmongOurs is for something that they would delete, and is given what its line shows next. Among words that we have moved,
+// it must go out as inserted by us too. Otherwise rejecting everything would leave it there alone.
+func (t *tracker) isAmongOurs(l *line, next *atom) bool {
+	before := t.ours.atomAt(t.at - 1)
+	follows, precedes := before != nil && t.ours.lineOf(before) == l, next != nil
+	isInNewClause := func(at int) bool {
+		h, _ := hunkWith(t.allHunks, at)
+		return strings.Contains(h.New.Of(t.ours.Words), "\n")
+	}
+	isBehind, isAhead := isInNewClause(t.at-1), isInNewClause(t.at)
+	return isBehind && isAhead || isAhead && precedes && !follows || isBehind && follows && precedes && next.key == "\n"
 }
 
 // beginsField is true of the start of a link or a control too.

@@ -161,9 +161,6 @@ func (t *translator) isSameCell(theirs, ours []grid.Container) bool {
 	return len(theirs) == len(ours) && (len(ours) == 0 || slices.Equal(withoutWrappers(t.containers[theirs[len(theirs)-1].ID]), ours))
 }
 
-// noColumn is a line that no table has. It stands for a column that we have deleted since it was sent.
-const noColumn = 1
-
 // learnSent is given all that their wording, as the old one, has in common with what was sent.
 func (t *translator) learnSent(common iter.Seq[match]) {
 	t.sentRows, t.sentColumns = map[uint64]bool{}, map[[2]uint64]bool{}
@@ -172,6 +169,11 @@ func (t *translator) learnSent(common iter.Seq[match]) {
 			t.sentRows[path[len(path)-2].ID], t.sentColumns[grid.ColumnOf(path)] = true, true
 		}
 	}
+}
+
+// isForSentColumn is true of a cell that a new row of theirs has in a column that was sent.
+func (t *translator) isForSentColumn(cell []grid.Container) bool {
+	return len(cell) > 0 && t.sentColumns[grid.ColumnOf(cell)] && !t.sentRows[cell[len(cell)-2].ID]
 }
 
 // path makes the tables, rows and cells that the document lacks.
@@ -185,10 +187,10 @@ func (t *translator) path(theirs []grid.Container) []grid.Container {
 	}
 	made := grid.Container{Kind: c.Kind, ID: newContainerID(t.plan), Line: c.Line}
 	def := t.from.doc.Definition(c.Def)
-	if column := grid.ColumnOf(theirs); c.Kind == grid.Cell {
-		made.Line = cmp.Or(t.columns[column], c.Line)
-		if t.sentColumns[column] && !t.sentRows[theirs[len(theirs)-2].ID] {
-			made.Line, def = cmp.Or(t.columns[column], noColumn), def.With(property.Props{grid.CellInColumn: made.Name()})
+	if c.Kind == grid.Cell {
+		made.Line = cmp.Or(t.columns[grid.ColumnOf(theirs)], c.Line)
+		if t.isForSentColumn(theirs) {
+			def = def.With(property.Props{grid.CellInColumn: made.Name()})
 		}
 	}
 	properties := elementsOf(ooxml.Parse(untracked(ooxml.Parse(def[keyXML]))), nil)

@@ -232,6 +232,7 @@ func TestTheirNewRowIsOutdatedOnceWeDeleteOneOfItsColumns(t *testing.T) {
 					n.receive(reply)
 				}
 				n.want(fmt.Sprintln("whether it is outdated after", op, cell, replyIsFirst), n.at(0).Suggestions[0].Outdated, isOutdated)
+				n.want("what is new when it comes again", n.receive(reply), ReplyCounts{})
 			}
 		}
 	}
@@ -266,5 +267,11 @@ func TestRejectingOurChangeOfRowsBringsTheirSpansBack(t *testing.T) {
 				n.want("what is new when it comes back", n.receive(sent), ReplyCounts{})
 			}
 		}
+	}
+}
+
+func TestARowThatIsLeftWithOnlyCellsThatTheyDeleteGoesWithThem(t *testing.T) {
+	for _, seed := range []uint64{155, 231} {
+		playFiveRounds(t, []byte(readFile(t, "testdata/powertools-deleted-cells.docx")), rand.New(rand.NewPCG(seed, 44)))
 	}
 }

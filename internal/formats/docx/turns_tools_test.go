@@ -117,3 +117,19 @@ func (n *talks) settleWhatLibreOfficeMends(round int) {
 		n.decide(s.ID, map[bool]review.Act{true: review.Rejected, false: review.Accepted}[s.Outdated])
 	}
 }
+
+func TestTheirInsertionInAMovedClauseByOutsideTools(t *testing.T) {
+	if !*tools {
+		t.Skip(`run "make word"`)
+	}
+	for _, theirs := range []string{"Fees are not due.\n", "Fees were due.\n", "Fees\nare due.\n"} {
+		n := exchange(t, bodyFile(paragraphsOfLines("Fees are due.\n")+laterClauses), bodyFile(paragraphsOfLines(theirs)+laterClauses))
+		n.moveClause("Fees are due.\n")
+		listed, sent := n.changes(), n.sendLawfully()
+		n.wantSame("accepted by LibreOffice", resolved(t, savedByLibreOffice(t, sent, ".uno:AcceptAllTrackedChanges"), nobody), resolved(t, sent, everyone))
+		once := savedByLibreOffice(t, sent, ".uno:RejectAllTrackedChanges") // Of a deletion within an insertion, that rejects only the deletion.
+		n.wantSame("rejected by LibreOffice", resolved(t, savedByLibreOffice(t, once, ".uno:RejectAllTrackedChanges"), everyone), resolved(t, n.theirs, everyone))
+		n.receive(savedByLibreOffice(t, sent, "save"))
+		n.want("the list once LibreOffice has saved it", n.changes(), listed)
+	}
+}

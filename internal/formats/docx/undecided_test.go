@@ -59,7 +59,9 @@ func TestTheirChangesGoOutUndecidedInAClauseThatWeMoved(t *testing.T) {
 			n.moveClause("Fees are due.\n")
 			return n
 		}
-		moved().wantUndecidedThroughARound()
+		n := moved()
+		n.wantUndecidedThroughARound()
+		n.wantSame("rejecting everything", resolved(t, n.sent, nobody), resolved(t, reply, everyone))
 		for _, verdict := range []story.Verdict{story.Accepted, story.Rejected} {
 			n := moved()
 			other := counterpartyWith(t, n.send(), rand.New(rand.NewPCG(1, 1)))
