@@ -73,6 +73,7 @@ func TestAHealedSiteHasTheTextBeforeItsCopyAndKeepsItIfItIsCutOffAgain(t *testin
 	}
 	edit(0, "days")
 	want("", "days", false)
+	earlier := version
 
 	c.Isolate(lab.Group{healed}, lab.Reset)
 	for round := range 20 { // These edits are small enough to fill the log, so that a snapshot is needed.
@@ -90,6 +91,17 @@ func TestAHealedSiteHasTheTextBeforeItsCopyAndKeepsItIfItIsCutOffAgain(t *testin
 	want("", "§60 days", true)
 	time.Sleep(3 * time.Second) // A text that was only passed on is let go by now.
 	want("?from=1&to=3", "60", true)
+	for _, query := range []string{"/search?q=days", "/outline", "/comments", "/suggestions", "/conflicts", "?at=" + earlier} {
+		if got := c.Once(healed, "", "GET /v1/docs/deed"+query, ""); got.Status != http.StatusOK || got.Version != earlier || !got.Stale {
+			t.Errorf("%s got %v", query, got)
+		}
+	}
+	for event, err := range connect(t, healed).Watch(within(t, 5*time.Second), "deed", "") {
+		if err != nil || event.Text != "days" {
+			t.Errorf("a watch began with %+v, %v", event, err)
+		}
+		break
+	}
 	if !statusOf(t, healed).Shards[mesh.ShardOf("deed")].LacksTexts {
 		t.Error("it had its own copy, so this shows nothing")
 	}

@@ -139,7 +139,7 @@ func (s *Set) Inherit(old *Set) {
 			continue
 		}
 		if d := s.Get(was.name); d.version != (mesh.Vector{}) { // An empty text is made at once, and must not stand beside an earlier one.
-			d.earlier, d.shown = kept, was.shown
+			d.earlier, d.shown, d.borrowed = kept, was.shown, was.borrowed
 			s.activate(d)
 		}
 	}

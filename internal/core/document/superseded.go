@@ -23,5 +23,13 @@ func (m Manifest) isLargerThan(bytes int) bool {
 	return bytes < 0
 }
 
-// ShowThrough is Show for a version that has been applied, and need not be the newest.
-func (d *Document) ShowThrough(v mesh.Vector) { d.shown = d.shown.Join(v) }
+// NoteBorrowed says that a plain read is about to give another site's words for a version that has been applied here.
+func (d *Document) NoteBorrowed(v mesh.Vector) { d.borrowed = new(d.Borrowed().Join(v)) }
+
+// Borrowed has all those versions.
+func (d *Document) Borrowed() mesh.Vector {
+	if d.borrowed == nil {
+		return mesh.Vector{}
+	}
+	return *d.borrowed
+}

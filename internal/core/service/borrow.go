@@ -15,7 +15,7 @@ import (
 type Borrow struct {
 	Doc   string
 	After string // as for a Read
-	// Show, if it is set, is the borrowed version that the read is to give. That is refused if it would be a step back. Otherwise no later read gives less.
+	// Show, if it is set, is the borrowed version that the read is to give. That is refused if it would be a step back. Otherwise no later plain read gives less.
 	Show string
 	// WasNewest says that Show has all that was applied at some moment since the read got ErrSuperseded, and so cannot be a step back.
 	WasNewest bool
@@ -40,10 +40,10 @@ func (b *Borrow) try(s *Service, c *call) *problem.Error {
 	if !superseded || cmp.Or(s.parseInto(&after, d, b.After), s.parseInto(&show, d, b.Show)) != nil {
 		return s.refuse(c, ErrNoLoan)
 	}
-	if b.Show != "" && (!d.Version().Includes(show) || !b.WasNewest && !show.Includes(had.Join(d.Shown()).Join(after))) {
+	if b.Show != "" && (!d.Version().Includes(show) || !b.WasNewest && !show.Includes(had.Join(d.Shown()).Join(d.Borrowed()).Join(after))) {
 		return s.refuse(c, ErrNoLoan)
 	}
-	d.ShowThrough(show)
+	d.NoteBorrowed(show)
 	b.Applied = s.reachOf(b.Doc)
 	return s.answer(c, Answer{Version: s.versionOf(d, d.Version())})
 }

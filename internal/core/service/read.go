@@ -39,12 +39,19 @@ func (read *Read) try(s *Service, c *call) *problem.Error {
 	case c.atLeast == nil:
 		c.atLeast = new(d.Shown())
 	}
-	wanted := c.atLeast.Join(named)
+	least := c.atLeast.Join(named)
+	wanted := least
+	if !d.TextGivenUp() {
+		wanted = least.Join(d.Borrowed())
+	}
 	t, err := s.state.Docs.Text(d, wanted)
 	if _, superseded := s.state.Docs.Superseded(d); superseded && read.OrBorrow {
 		return s.refuse(c, ErrSuperseded)
 	}
 	if t == nil && (s.config.Log.Heard() == 0 || s.outOfPatience(c) || d.TextGivenUp()) {
+		if !read.Plain && !read.ForEdit { // Borrowed words cannot answer a watch, a search or a list.
+			wanted = least
+		}
 		t = s.state.Docs.Earlier(d, wanted) // A stale text is better than none.
 	}
 	if t == nil || !t.Version().Includes(wanted) {

@@ -100,6 +100,8 @@ type Read struct {
 	// Other readers decode it apart, so that no edit waits for them.
 	ForEdit bool
 	Bare    bool // only the version is wanted, so the Reading has no Text
+	// Plain says that the words themselves are wanted, which may never be older than some that were borrowed.
+	Plain bool
 	// OrBorrow gives ErrSuperseded in the place of a wait for a large text to be copied: see Borrow.
 	OrBorrow bool
 	Waited   time.Duration // for the text, before this request
