@@ -131,26 +131,27 @@ func (m Method[Q, A]) detour(ctx context.Context, n *Runtime, shard mesh.Shard, 
 	return o
 }
 
-// spoiltFor is how long a late neighbour is still waited for, if only it can give a proper answer.
-const spoiltFor = 300 * time.Millisecond
+// race asks a neighbour, and another site too if the neighbour is late.
+func (m Method[Q, A]) race(ctx context.Context, n *Runtime, c *directory.Peer, shard mesh.Shard, t terms, question Q) outcome[A] {
+	return eitherOf(ctx,
+		func(ctx context.Context, late func()) (A, error) { return m.atOwnHost(ctx, n, c, t, question, late) },
+		func(ctx context.Context) (A, error) { return m.passOn(ctx, n, shard, t.subject, question) })
+}
 
-// race asks a neighbour, and another site too if the neighbour is late. It takes an answer that the other copy has not spoilt.
-func (m Method[Q, A]) race(ctx context.Context, n *Runtime, c *directory.Peer, shard mesh.Shard, t terms, question Q) (first outcome[A]) {
+// eitherOf takes an answer that the other copy has not spoilt. If only the neighbour can give one, it waits until that call is given up.
+func eitherOf[A any](ctx context.Context, neighbour func(ctx context.Context, late func()) (A, error), otherSite func(context.Context) (A, error)) (first outcome[A]) {
 	var passing sync.Once
 	second, due := outcome[A]{twice: true, err: ErrNotHosted}, time.Now().Add(rpc.Within)
 	patience, giveUp := context.WithCancel(ctx)
 	defer giveUp()
 	var late atomic.Bool
-	first.answer, first.err = m.atOwnHost(patience, n, c, t, question, func() {
+	first.answer, first.err = neighbour(patience, func() {
 		late.Store(true)
 		passing.Do(func() {
 			rest, cancel := context.WithDeadline(patience, due)
 			defer cancel()
-			giveUpAt := time.Now().Add(spoiltFor)
-			if second.answer, second.err = m.passOn(rest, n, shard, t.subject, question); second.isUnspoilt() {
+			if second.answer, second.err = otherSite(rest); second.isUnspoilt() {
 				giveUp()
-			} else if !Left(second.err) {
-				time.AfterFunc(time.Until(giveUpAt), giveUp)
 			}
 		})
 	})
