@@ -31,6 +31,8 @@ var mutants = []mutant{
 		change{"core/peers/peers.go", "Report{View:", "Report{Held: p.Held, View:"}),
 	one("oldvotes", "core/shardlog/votes.go", "report.View != v.view", "false"),
 	one("keeptail", "core/replica/follow.go", "\tkeep := r.view.KeptIn(&next)\n", "\tkeep := r.logs.Held()\n"),
+	one("inbox-keeps-losers", "core/replica/replicate.go", "u.View.NoOps)", "nil)"),
+	one("inbox-keeps-tails", "core/replica/replicate.go", "Start: u.View.Start}", "Start: mesh.Vector{1 << 60, 1 << 60, 1 << 60}}"),
 	all("trustdisk",
 		change{"core/replica/replica.go", "\treturn r, nil\n", "\tr.view.TrustDisk()\n\treturn r, nil\n"},
 		change{"core/view/machine.go", "// Start is called once", "func (m *Machine) TrustDisk() {\nif !m.current.Ballot.IsZero() && !m.learner {\nm.state.Installed, m.state.Incarnation = m.state.View, m.state.Registrations[m.config.Site].Incarnation\nm.synced = m.state\n}\n}\n\n// Start is called once"}),
