@@ -195,7 +195,7 @@ func (w *World) auditDay(p *process, day pool.Day) (rows []replica.Charge) {
 		}); err != nil {
 			w.failf("ledger: %v", err)
 		}
-		err := ledger.Charges.Sums(func(s dedup.Sum) error { count(s.Charge, -s.Tokens, -s.Count); return nil })
+		err := ledger.Charges.Sums(dedup.Documents{}, func(s dedup.Sum) error { count(s.Charge, -s.Tokens, -s.Count); return nil })
 		if err != dedup.ErrOvertaken && (err != nil || len(unmatched) > 0) {
 			w.failf("ledger: at %s the sums of day %d differ from the rows by %v (%v)", p.name(), day, unmatched, err)
 		}

@@ -67,9 +67,10 @@ type Archive struct {
 	busy       bool         // a job is extending that
 	wanted     bool         // another site needs it to go further
 
-	summed     mesh.Vector // the sums have the charges of all entries up to here
-	summedLast bool        // the last job was for those
-	spares     mesh.Vector // how far those go, if the disk has any
+	summed     [levels]mesh.Vector // the sums have the charges of all entries up to here
+	summedLast bool                // the last job was for those
+	catchUpAt  mesh.Instant        // of a level that is behind
+	spares     mesh.Vector         // how far those go, if the disk has any
 
 	expiry   expiry
 	nextLook mesh.Instant // for blocks that are due

@@ -179,7 +179,9 @@ func (t Tables) thinFirstDue(progress *expiry, keep Retention, enough int) (bool
 	if th.ledgerFrom > progress.ledgerFrom {
 		progress.ledgerFrom = th.ledgerFrom
 		th.batch.DeleteRange(t.Days, t.Days.Key(uint64(th.ledgerFrom)))
-		th.batch.DeleteRange(t.Sums, t.Sums.Key(uint64(th.ledgerFrom)))
+		for l := range levels {
+			th.batch.DeleteRange(t.sumsOf(l), t.sumsOf(l).Key(uint64(th.ledgerFrom)))
+		}
 	}
 	progress.thinned[s.site] = max(progress.thinned[s.site], done.through)
 	t.setExpiry(&th.batch, *progress)

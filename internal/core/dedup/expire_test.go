@@ -196,7 +196,7 @@ func (f *firm) checkLedger(l *Ledger, d pool.Day) bool {
 	err := errors.Join(l.Each(func(c Charge) error {
 		rows[c], unsummed = !rows[c], unsummed+c.Tokens
 		return nil
-	}), l.Sums(func(s Sum) error {
+	}), l.Sums(Documents{}, func(s Sum) error {
 		unsummed -= s.Tokens
 		return nil
 	}))

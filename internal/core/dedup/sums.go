@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/job"
 	"quillmesh.dev/quillmesh/internal/core/pool"
@@ -44,10 +45,39 @@ func (c Charge) Alike() Charge {
 	return Charge{Debt: c.Debt[:id] + cmp.Or(stemOf(c.Debt[id:]), c.Debt[id:]), Model: c.Model}
 }
 
-func (t Tables) summedKey() []byte { return t.Archived.Key(2) }
+// InAnyDocument leaves out the document of a charge.
+func (c Charge) InAnyDocument() Charge {
+	c.Doc, c.Debt = "", c.Debt[max(0, strings.IndexByte(c.Debt, '\n')):]
+	return c
+}
 
-func (t Tables) readSummed(disk kv.Reader) (mesh.Vector, error) {
-	row, err := disk.Get(t.summedKey())
+// A level is one table of sums. Each has its own vector, since an earlier build keeps only the first.
+type level int
+
+const (
+	byDocument level = iota
+	bySpender
+	levels
+)
+
+func (t Tables) sumsOf(l level) kv.Table {
+	if l == byDocument {
+		return t.Sums
+	}
+	return t.Archived.Key(6)
+}
+
+func (t Tables) summedKey(l level) []byte { return t.Archived.Key([levels]uint64{2, 5}[l]) }
+
+func (t Tables) readSummed(disk kv.Reader) (summed [levels]mesh.Vector, err error) {
+	for l := level(0); l < levels && err == nil; l++ {
+		summed[l], err = readVector(disk, t.summedKey(l))
+	}
+	return summed, err
+}
+
+func readVector(disk kv.Reader, key []byte) (mesh.Vector, error) {
+	row, err := disk.Get(key)
 	if row == nil {
 		return mesh.Vector{}, err
 	}
@@ -62,43 +92,60 @@ func damagedSums(err error) error {
 	return nil
 }
 
-func (t Tables) sumKey(date pool.Date, alike Charge) []byte {
-	key := wire.Writer(t.Sums.Key(uint64(date)))
+func (t Tables) sumKey(l level, date pool.Date, alike Charge) []byte {
+	if l == bySpender {
+		alike = alike.InAnyDocument()
+	}
+	key := wire.Writer(t.sumsOf(l).Key(uint64(date)))
 	for _, part := range []string{alike.Doc, alike.ID, alike.Debt, alike.Model} {
 		key.Text(part)
 	}
 	return key
 }
 
-// sumIfDue starts to add up some blocks of a site that has enough.
+// catchUpEvery spaces out the jobs of a level that is behind the other, which may have years of blocks to go through.
+const catchUpEvery = 2 * time.Second
+
+// sumIfDue starts to add up some blocks of a site that has enough, or else some that one level has and the other lacks.
 func (a *Archive) sumIfDue() {
 	enough := blocksPerSum * a.config.BlockRecords
 	for site := range mesh.Site(mesh.Sites) {
-		if a.archived[site] >= a.summed[site]+uint64(enough) {
-			a.startSum(site, enough)
+		if after := a.summed[byDocument][site]; a.archived[site] >= after+uint64(enough) {
+			a.startSum(site, after, enough)
+			return
+		}
+	}
+	for site := range mesh.Site(mesh.Sites) {
+		one, other := a.summed[byDocument][site], a.summed[bySpender][site]
+		if one != other && a.config.Now() >= a.catchUpAt {
+			a.catchUpAt = a.config.Now().Add(catchUpEvery)
+			a.startSum(site, min(one, other), enough)
 			return
 		}
 	}
 }
 
-func (a *Archive) startSum(site mesh.Site, records int) {
+func (a *Archive) startSum(site mesh.Site, after uint64, records int) {
 	a.busy, a.summedLast = true, true
 	tables, summed, through := a.config.Tables, a.summed, a.archived[site]
+	if ahead := max(summed[byDocument][site], summed[bySpender][site]); ahead > after {
+		through = ahead
+	}
 	a.config.Start(job.Disk, func() job.Result {
-		summed, err := tables.sumBlocks(summed, site, through, records)
+		err := tables.sumBlocks(&summed, site, after, through, records)
 		return job.Result{Err: err, Then: func() { a.summed, a.busy = summed, false }}
 	})
 }
 
-// sumBlocks adds a site's next blocks to the sums, until it has seen so many records or has come to through. It returns how far the sums then go.
-func (t Tables) sumBlocks(summed mesh.Vector, site mesh.Site, through uint64, enough int) (mesh.Vector, error) {
+// sumBlocks adds a site's next blocks to the levels that end just before them, until it has seen so many records or has come to through.
+func (t Tables) sumBlocks(summed *[levels]mesh.Vector, site mesh.Site, after, through uint64, enough int) error {
 	type dayOf struct {
 		date  pool.Date
 		alike Charge
 	}
 	added := map[dayOf]total{}
 	var damage error
-	err := t.Disk.Scan(t.Blocks.Key(uint64(site), summed[site]+1), t.Blocks.Key(uint64(site), through+1), func(key, block []byte) bool {
+	err := t.Disk.Scan(t.Blocks.Key(uint64(site), after+1), t.Blocks.Key(uint64(site), through+1), func(key, block []byte) bool {
 		damage = skimBlock(block, func(r *Record) {
 			if enough--; r.IsCharged() {
 				of := dayOf{r.Op.Day.Date(), r.row().Alike()}
@@ -111,18 +158,27 @@ func (t Tables) sumBlocks(summed mesh.Vector, site mesh.Site, through uint64, en
 		return damage == nil && enough > 0
 	})
 	if err := errors.Join(err, damagedSums(damage)); err != nil {
-		return summed, err
+		return err
 	}
+	var batch kv.Batch
 	byKey := map[string]total{}
-	for of, more := range added {
-		byKey[string(t.sumKey(of.date, of.alike))] = more
+	for l := range levels {
+		if summed[l][site] != after {
+			continue
+		}
+		for of, more := range added {
+			key := string(t.sumKey(l, of.date, of.alike))
+			byKey[key] = byKey[key].plus(more)
+		}
+		summed[l][site] = through
+		var row wire.Writer
+		row.Vector(summed[l])
+		batch.Set(t.summedKey(l), row)
 	}
-	summed[site] = through
-	return summed, t.addToSums(byKey, summed)
+	return t.addToSums(batch, byKey)
 }
 
-func (t Tables) addToSums(byKey map[string]total, summed mesh.Vector) error {
-	var batch kv.Batch
+func (t Tables) addToSums(batch kv.Batch, byKey map[string]total) error {
 	for _, key := range slices.Sorted(maps.Keys(byKey)) {
 		var before total
 		row, err := t.Disk.Get([]byte(key))
@@ -134,9 +190,6 @@ func (t Tables) addToSums(byKey map[string]total, summed mesh.Vector) error {
 		}
 		batch.Set([]byte(key), before.plus(byKey[key]).row())
 	}
-	var row wire.Writer
-	row.Vector(summed)
-	batch.Set(t.summedKey(), row)
 	return t.Disk.Commit(batch)
 }
 
@@ -154,37 +207,4 @@ func (t total) row() (w wire.Writer) {
 func readTotal(row []byte) (total, error) {
 	r := wire.NewReader(row)
 	return total{r.Int(), r.Int()}, damagedSums(r.End())
-}
-
-// ErrOvertaken means that the sums have charges which were not final when the Ledger was made. Nothing was visited: ask for a new one.
-var ErrOvertaken = errors.New("the sums are newer than this ledger")
-
-// Sums visits sums that add up to the ledger's rows. Several may be Alike. Its time follows the number of spenders, and not of charges.
-func (l *Ledger) Sums(visit func(Sum) error) error { return l.withGivenUp(l.eachSum, visit) }
-
-func (l *Ledger) eachSum(visit func(Sum) error) error {
-	disk := l.tables.Disk.View()
-	defer disk.Close()
-	summed, err := l.tables.readSummed(disk)
-	if err != nil {
-		return err
-	}
-	if !l.archived.Includes(summed) {
-		return ErrOvertaken
-	}
-	var failure error
-	day := kv.Table(l.tables.Sums.Key(uint64(l.date)))
-	err = disk.Scan(day, day.End(), func(key, row []byte) bool {
-		r := wire.NewReader(key[len(day):])
-		t, damage := readTotal(row)
-		sum := Sum{Charge{Doc: r.Text(), ID: r.Text(), Debt: r.Text(), Model: r.Text(), Tokens: t.tokens}, t.count}
-		if failure = errors.Join(damage, damagedSums(r.End())); failure == nil {
-			failure = visit(sum)
-		}
-		return failure == nil
-	})
-	if err := errors.Join(err, failure); err != nil {
-		return err
-	}
-	return l.eachAfter(disk, summed, func(c Charge) error { return visit(Sum{c, 1}) })
 }

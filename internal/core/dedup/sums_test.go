@@ -19,7 +19,7 @@ func checkSums(t *testing.T, l *Ledger) (visited int) {
 		rows[c.Alike()] = rows[c.Alike()].plus(total{c.Tokens, 1})
 		return nil
 	})
-	err := l.Sums(func(s Sum) error {
+	err := l.Sums(Documents{}, func(s Sum) error {
 		sums[s.Alike()], visited = sums[s.Alike()].plus(total{s.Tokens, s.Count}), visited+1
 		return nil
 	})
@@ -29,6 +29,7 @@ func checkSums(t *testing.T, l *Ledger) (visited int) {
 	if err != nil || !maps.Equal(rows, sums) {
 		t.Fatalf("the sums are %v (%v), and the rows add up to %v", sums, err, rows)
 	}
+	checkSumsBySpender(t, l)
 	return visited
 }
 
@@ -79,7 +80,7 @@ func TestTheSumsAreThoseOfTheRowsAndDoNotGrowWithThem(t *testing.T) {
 			var older kv.Batch
 			tables := s.config.Tables
 			older.DeleteRange(tables.Sums, tables.Sums.End())
-			older.Delete(tables.summedKey())
+			older.Delete(tables.summedKey(byDocument))
 			tables.Disk.Commit(older)
 			s.Archive, _ = OpenArchive(s.config, &s.recent)
 			if n := checkSums(t, s.Ledger(0, 0)); n < 200 {

@@ -149,7 +149,7 @@ func newServer(ctx context.Context, n fake, options Options) *server {
 		return none{}, n.Charges(ctx, q.At, q.Visit)
 	})
 	tokens.SpendOp.Substitute(t, func(ctx context.Context, q tokens.SpendQuery) (spend.Page, error) {
-		return q.Page(func(day time.Time, visit func(spend.Key, spend.Charges)) error {
+		return q.Page(func(day time.Time, _ *spend.Documents, visit func(spend.Key, spend.Charges)) error {
 			return n.Charges(ctx, day, func(charge tokens.Charge) error {
 				if key, charges, wanted := q.Row(charge, 1); wanted {
 					visit(key, charges)

@@ -63,8 +63,23 @@ type Charges struct {
 	AreMeasured   bool // by the gateway
 }
 
-// Ledger visits one day's charges.
-type Ledger func(day time.Time, visit func(Key, Charges)) error
+// Ledger visits one day's charges. If the rows are by document, it need visit only those of docs.
+type Ledger func(day time.Time, docs *Documents, visit func(Key, Charges)) error
+
+// pageDocuments is enough to fill the largest page of a list. A page covers up to twice as many.
+const pageDocuments = 1002
+
+// Documents is those of one day that a page covers, which bounds its time however few of their charges are wanted.
+type Documents struct {
+	First string
+	met   firstRows
+}
+
+// IsPast is to be asked of each document from First on that the ledger comes to, in any order.
+func (d *Documents) IsPast(doc string) bool {
+	d.met.add(time.Time{}, Key{Doc: doc}, Charges{})
+	return d.met.highest != nil && doc > d.met.highest.Doc
+}
 
 // Grouping says which fields of a Key tell rows apart. Days always do.
 type Grouping struct{ Doc, Agent, Model bool }
@@ -128,7 +143,11 @@ func (q Query) Page(ledger Ledger) (Page, error) {
 			continue
 		}
 		sums := firstRows{wanted: q.Limit + 1 - len(rows), rows: map[Key]Row{}}
-		err := ledger(day, func(key Key, charges Charges) {
+		docs := Documents{met: firstRows{wanted: pageDocuments, rows: map[Key]Row{}}}
+		if day.Equal(after.Day) {
+			docs.First = after.Doc
+		}
+		err := ledger(day, &docs, func(key Key, charges Charges) {
 			key = q.By.of(key)
 			if day.After(after.Day) || key.compare(after.Key) > 0 {
 				sums.add(day, key, charges)
@@ -137,9 +156,13 @@ func (q Query) Page(ledger Ledger) (Page, error) {
 		if err != nil {
 			return Page{}, err
 		}
-		rows = append(rows, sums.sorted()...)
+		last := docs.met.highest
+		rows = append(rows, slices.DeleteFunc(sums.sorted(), func(r Row) bool { return last != nil && r.Doc > last.Doc })...)
 		if len(rows) > q.Limit {
 			return q.full(rows), nil
+		}
+		if last != nil {
+			return Page{rows, cursorAt(Row{Day: day, Key: Key{Doc: last.Doc + "\x00"}})}, nil // After all of that document's rows.
 		}
 		if i+1 < len(q.Days) && q.Within != 0 && time.Since(began) > q.Within {
 			return Page{rows, cursorAt(Row{Day: day.Add(time.Nanosecond)})}, nil // After all of this day's rows, and before the next day's.

@@ -13,9 +13,9 @@ func pageOfThreeNodes(q Query, ledger Ledger) Page {
 	var pages []Page
 	for node, within := range []time.Duration{0, -1, 0} {
 		q.Within = within
-		page, _ := q.Page(func(day time.Time, visit func(Key, Charges)) error {
+		page, _ := q.Page(func(day time.Time, docs *Documents, visit func(Key, Charges)) error {
 			dealt := 0
-			return ledger(day, func(key Key, charges Charges) {
+			return ledger(day, docs, func(key Key, charges Charges) {
 				if dealt++; min(dealt%100, 2) == node {
 					visit(key, charges)
 				}
@@ -29,7 +29,7 @@ func pageOfThreeNodes(q Query, ledger Ledger) Page {
 
 func TestPagesOfAnySizeAddUpToTheSameRows(t *testing.T) {
 	days := []time.Time{time.Unix(0, 0).UTC(), time.Unix(60, 0).UTC(), time.Unix(120, 0).UTC()}
-	ledger := func(day time.Time, visit func(Key, Charges)) error {
+	ledger := func(day time.Time, _ *Documents, visit func(Key, Charges)) error {
 		random := rand.New(rand.NewPCG(uint64(day.Unix()), 0))
 		for range 2000 {
 			key := Key{fmt.Sprint("d", random.IntN(9)), fmt.Sprint("a", random.IntN(5)), []string{"", "m"}[random.IntN(2)]}
@@ -63,7 +63,7 @@ func TestPagesOfAnySizeAddUpToTheSameRows(t *testing.T) {
 
 func TestAPageThatIsOutOfTimeEndsWithItsDay(t *testing.T) {
 	days := []time.Time{time.Unix(0, 0).UTC(), time.Unix(60, 0).UTC(), time.Unix(120, 0).UTC()}
-	ledger := func(day time.Time, visit func(Key, Charges)) error {
+	ledger := func(day time.Time, _ *Documents, visit func(Key, Charges)) error {
 		if day != days[1] {
 			visit(Key{}, Charges{Tokens: 3, Count: 1})
 		}
@@ -81,7 +81,7 @@ func TestAPageThatIsOutOfTimeEndsWithItsDay(t *testing.T) {
 }
 
 func TestARowKeepsMeasuredTokensApartFromDeclaredOnes(t *testing.T) {
-	ledger := func(_ time.Time, visit func(Key, Charges)) error {
+	ledger := func(_ time.Time, _ *Documents, visit func(Key, Charges)) error {
 		visit(Key{Agent: "a", Model: "m"}, Charges{500, 1, true})
 		visit(Key{Agent: "a"}, Charges{20, 1, true}) // A call need not name its model.
 		visit(Key{Agent: "a"}, Charges{1, 1, false})
@@ -104,6 +104,34 @@ func TestAFormulaAfterALeadingTabIsEscapedToo(t *testing.T) {
 	for model, want := range map[string]string{"\t=6*7": "'\t'=6*7", "\r=6*7": "'\r'=6*7", "\tm": "'\tm", "gpt-5": "gpt-5"} {
 		if got := (Row{Key: Key{Model: model}}).Cells()[3]; got != want {
 			t.Errorf("%q is written as %q, want %q", model, got, want)
+		}
+	}
+}
+
+func TestPagesThatCoverSomeOfTheDocumentsAddUpToTheSameRows(t *testing.T) {
+	days := []time.Time{time.Unix(0, 0).UTC(), time.Unix(60, 0).UTC()}
+	for _, oneIn := range []int{1, 3000} {
+		ledger := func(day time.Time, docs *Documents, visit func(Key, Charges)) error {
+			random := rand.New(rand.NewPCG(uint64(day.Unix()), 0))
+			for range 12_000 {
+				key, isWanted := Key{Doc: fmt.Sprint("d", random.IntN(5000)), Agent: fmt.Sprint("a", random.IntN(2))}, random.IntN(oneIn) == 0
+				if (docs == nil || key.Doc >= docs.First && !docs.IsPast(key.Doc)) && isWanted {
+					visit(key, Charges{Tokens: 3, Count: 1})
+				}
+			}
+			return nil
+		}
+		q := Query{Days: days, By: Grouping{Doc: true, Agent: true}, Limit: 100_000}
+		whole, _ := q.Page(func(day time.Time, _ *Documents, visit func(Key, Charges)) error { return ledger(day, nil, visit) })
+		var paged []Row
+		pages := 0
+		for q.Limit = 1000; pages == 0 || q.After != ""; pages++ {
+			page, _ := q.Page(ledger)
+			page, _ = q.Merge([]Page{page, {}})
+			paged, q.After = append(paged, page.Rows...), page.Next
+		}
+		if len(paged) == 0 || !slices.Equal(paged, whole.Rows) || pages < 4 {
+			t.Errorf("with one charge in %d wanted, %d pages have %d rows, which are not the %d", oneIn, pages, len(paged), len(whole.Rows))
 		}
 	}
 }

@@ -69,7 +69,7 @@ type spendOf struct {
 
 // spendHere has callers take turns, a day at a time.
 func (o *Ops) spendHere(ctx context.Context, q spendOf) (spend.Page, error) {
-	return q.Page(func(at time.Time, visit func(spend.Key, spend.Charges)) error {
+	return q.Page(func(at time.Time, docs *spend.Documents, visit func(spend.Key, spend.Charges)) error {
 		day, err := o.dayAt(at)
 		if err != nil {
 			return err
@@ -83,21 +83,32 @@ func (o *Ops) spendHere(ctx context.Context, q spendOf) (spend.Page, error) {
 		return o.sums.Run(ctx, q.Caller, func() error {
 			ledgers, err := o.ledgersOf(ctx, dayOf{q.Shards, day})
 			for i := 0; i < len(ledgers) && err == nil; i++ {
-				err = ledgers[i].sum(ctx, day, count)
+				err = ledgers[i].sum(ctx, day, func(l *dedup.Ledger) error { return q.read(l, docs, count) })
 			}
 			return err
 		})
 	})
 }
 
-func (l shardLedger) sum(ctx context.Context, day pool.Day, visit func(dedup.Sum) error) error {
-	err := l.Sums(visit)
+// read visits the fewest sums that make the page.
+func (q SpendQuery) read(l *dedup.Ledger, docs *spend.Documents, visit func(dedup.Sum) error) error {
+	switch {
+	case q.Only.Doc != "":
+		return l.Sums(dedup.Documents{First: q.Only.Doc, IsPast: func(doc string) bool { return doc > q.Only.Doc }}, visit)
+	case q.By.Doc:
+		return l.Sums(dedup.Documents{First: docs.First, IsPast: docs.IsPast}, visit)
+	}
+	return l.SumsBySpender(visit)
+}
+
+func (l shardLedger) sum(ctx context.Context, day pool.Day, read func(*dedup.Ledger) error) error {
+	err := read(l.Ledger)
 	for errors.Is(err, dedup.ErrOvertaken) {
 		newer, refusal := l.host.Call(ctx, &replica.Ledger{Day: day})
 		if refusal != nil {
 			return refusal
 		}
-		err = newer.Charges.Sums(visit)
+		err = read(newer.Charges)
 	}
 	return l.checkWhole(err)
 }
