@@ -303,25 +303,25 @@ func (l *List) hasAllOfSavers(o *offer) bool {
 // CutOff follows the Offer of a wall or a revocation, before its client is told that it is confirmed.
 // It returns once the cutoff is durable, and at once for any other record.
 func (l *List) CutOff(ctx context.Context, confirmed Outcome) error {
-	c := l.cutoffFor(confirmed.record)
+	c, by := l.cutoffFor(confirmed.record)
 	if c == nil {
 		return nil
 	}
-	r, err := encodeRecord(content{Cutoff: c})
+	r, err := encodeRecord(content{Cutoff: c, By: by})
 	if err == nil {
 		_, err = l.confirm(ctx, r, time.Now(), false)
 	}
 	return err
 }
 
-func (l *List) cutoffFor(d digest) *cutoff {
+func (l *List) cutoffFor(d digest) (c *cutoff, by string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if earlier := l.cutoffs.of[d]; earlier != nil {
-		return earlier[0]
-	}
 	r, _ := l.records.find(d)
-	return l.cutoffs.following(r)
+	if earlier := l.cutoffs.of[d]; earlier != nil {
+		return earlier[0], r.by
+	}
+	return l.cutoffs.following(r), r.by
 }
 
 // following gives a cutoff that keeps all that the list has, or nil for a record that is no bar. A restore's lists all that is in force.

@@ -63,3 +63,28 @@ func TestOneNamesRevocationsAreBoundedAtEveryNodeAndAnotherCanStillRevokeIt(t *t
 		}
 	})
 }
+
+// Each cutoff lists all that the person who is shut out has made.
+func TestANamesCutoffsCountTowardsItsBound(t *testing.T) {
+	run(t, three, func(n *network) {
+		var made []record
+		for i := range 10 * keepsPerRevocation {
+			r, _ := encodeRecord(content{Revocation: auth.Revocation{Name: fmt.Sprint("agent-", i), At: time.Now()}, Maker: &maker{Name: "ann"}})
+			made = append(made, r)
+		}
+		for _, l := range n.lists {
+			l.hearNews("", 0, 0, made)
+			l.mu.Lock()
+			l.revokedBy["root"] = maxRevocations - 20
+			l.mu.Unlock()
+		}
+		n.shutOut("a1", Request{Revocation: auth.Revocation{Name: "ann", At: time.Now()}})
+		n.shutOut("b1", Request{Change: new(wallAround("ann"))})
+		time.Sleep(time.Second)
+		for _, a := range attempts()[2:] {
+			if _, err := n.lists["c1"].Offer(n.as("root"), a.Request); !problem.Has(err, problem.Forbidden) {
+				n.Errorf("beyond the bound, %+v got %v", a.Request, err)
+			}
+		}
+	})
+}

@@ -279,6 +279,9 @@ func (l *List) apply(r record) {
 			l.byCallers.Add(*r.revocation)
 		}
 	}
+	if r.cutoff != nil {
+		l.revokedBy[r.by] += len(r.cutoff.Keeps) / keepsPerRevocation
+	}
 	if r.proposal != nil {
 		p := newPending(r)
 		l.undecided[r.digest] = p

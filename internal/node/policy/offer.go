@@ -68,10 +68,11 @@ func (l *List) Offer(ctx context.Context, request Request) (Outcome, error) {
 		return Outcome{}, err
 	}
 	c := content{Revocation: request.Revocation, Change: request.Change, Confirms: request.ConfirmsRestores, Fence: request.Fence}
-	if by := access.CallerIn(ctx); by != nil && c.revokes() {
+	isWall := c.Change != nil && c.Change.Doc == "" && !c.Change.Lifts
+	if by := access.CallerIn(ctx); by != nil && (c.revokes() || isWall) {
 		c.By = by.Name
 		if l.revocationsBy(by.Name) >= maxRevocations {
-			return Outcome{}, problem.New(problem.Forbidden, "%s has made %d revocations, which every node keeps for ever: use an administrator's credential in another name", by.Name, maxRevocations)
+			return Outcome{}, problem.New(problem.Forbidden, "%s has made %d revocations, or as much in other records, which every node keeps for ever: use an administrator's credential in another name", by.Name, maxRevocations)
 		}
 	}
 	if by := access.CallerIn(ctx); by != nil && c.Change != nil {
@@ -109,8 +110,11 @@ func (l *List) Offer(ctx context.Context, request Request) (Outcome, error) {
 	return outcome, err
 }
 
-// maxRevocations take about 100 MB. The bound is on each name, since one on all would let an administrator prevent its own.
+// maxRevocations take about 150 MB. The bound is on each name, since one on all would let an administrator prevent its own.
 const maxRevocations = 50_000
+
+// keepsPerRevocation in a cutoff take as much memory as a revocation, and count as one.
+const keepsPerRevocation = 64
 
 func (l *List) revocationsBy(name string) int {
 	l.mu.Lock()

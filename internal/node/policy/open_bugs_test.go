@@ -1,11 +1,15 @@
 package policy
 
 import (
+	"fmt"
+	"runtime"
 	"testing"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/identity/access"
+	"quillmesh.dev/quillmesh/internal/identity/auth"
+	"quillmesh.dev/quillmesh/internal/node/memory"
 )
 
 func TestBugALateRevocationThatNamesNoVersionEndsANewCredential(t *testing.T) {
@@ -37,4 +41,30 @@ func TestBugARevocationIsNotConfirmedWhileOneShardCannotBeWritten(t *testing.T) 
 		n.stop("a1", "b1")
 		n.mustRevoke("c1", "mallory")
 	})
+}
+
+// Promise 11. This weighs a tenth of what one name may make.
+func TestBugOneAdministratorsRevocationsAndTheContractPassTheLeastBudget(t *testing.T) {
+	known.Bug(t, "K36", "of a heap of")
+	const contract = 69_000_000 // as Peak leaves it
+	l, err := Open(Config{Disk: &disk{values: map[string][]byte{}}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var before, after runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&before)
+	for i := range maxRevocations / 10 {
+		revocation := auth.Revocation{Name: fmt.Sprint("agent-", i), At: time.Now()}
+		r, _ := encodeRecord(content{Revocation: revocation, By: "root", Maker: &maker{ID: "root", Name: "root", Issued: time.Now()}})
+		l.take(r)
+		c, _ := encodeRecord(content{Cutoff: l.cutoffs.following(r), By: "root"})
+		l.take(c)
+	}
+	runtime.GC()
+	runtime.ReadMemStats(&after)
+	runtime.KeepAlive(l)
+	if sum := contract + 10*int(after.HeapAlloc-before.HeapAlloc); sum > memory.Least.Heap()/10*9 {
+		t.Errorf("they take %d bytes of a heap of %d, of which the collector needs a tenth", sum, memory.Least.Heap())
+	}
 }

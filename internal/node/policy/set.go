@@ -17,7 +17,7 @@ type digest [sha256.Size]byte
 type content struct {
 	auth.Revocation
 	Fence
-	By        string         `json:"by,omitempty"` // whose bound a revocation counts against
+	By        string         `json:"by,omitempty"` // whose bound a revocation or a cutoff counts against
 	Maker     *maker         `json:"maker,omitempty"`
 	Change    *access.Change `json:"change,omitempty"`
 	Cutoff    *cutoff        `json:"cutoff,omitempty"`
