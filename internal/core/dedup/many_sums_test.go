@@ -9,6 +9,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/job/jobtest"
+	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
@@ -49,7 +50,7 @@ func (s *site) chargeEveryAgentInEveryDocument(round int) {
 func TestADaysSpendIsNotAddedUpFromEveryDocumentsSums(t *testing.T) {
 	s := newSite(t, new(jobtest.Queue))
 	s.chargeEveryAgentInEveryDocument(1)
-	if n := checkSumsBySpender(t, s.Ledger(0, 0)); n > documents+agents {
+	if n := checkSumsBySpender(t, s.Ledger(0, pool.Totals{})); n > documents+agents {
 		t.Errorf("the day's total is read from %d sums", n)
 	}
 }
@@ -70,7 +71,7 @@ func newUpgradedSite(t *testing.T) *site {
 
 func TestBugAfterAnUpgradeADaysSpendIsAddedUpFromEveryDocumentsSums(t *testing.T) {
 	known.Bug(t, "K45", "the day's total is read from [0-9]+ sums")
-	if n := checkSumsBySpender(t, newUpgradedSite(t).Ledger(0, 0)); n > documents+agents {
+	if n := checkSumsBySpender(t, newUpgradedSite(t).Ledger(0, pool.Totals{})); n > documents+agents {
 		t.Errorf("the day's total is read from %d sums", n)
 	}
 }
@@ -78,10 +79,10 @@ func TestBugAfterAnUpgradeADaysSpendIsAddedUpFromEveryDocumentsSums(t *testing.T
 func TestTheSumsBySpenderCatchUpWithThoseOfAnEarlierBuild(t *testing.T) {
 	s, now := newUpgradedSite(t), mesh.Instant(0)
 	s.chargeEveryAgentInEveryDocument(2)
-	checkSums(t, s.Ledger(0, 0))
+	checkSums(t, s.Ledger(0, pool.Totals{}))
 	s.config.Now = func() mesh.Instant { now = now.Add(catchUpEvery); return now }
 	s.chargeEveryAgentInEveryDocument(3)
-	if n := checkSumsBySpender(t, s.Ledger(0, 0)); n > documents+agents {
+	if n := checkSumsBySpender(t, s.Ledger(0, pool.Totals{})); n > documents+agents {
 		t.Errorf("the day's total is read from %d sums", n)
 	}
 }
@@ -107,7 +108,7 @@ func TestARangeOfDocumentsHasAllItsSumsAndReadsFewOthers(t *testing.T) {
 			}
 			return doc > last
 		}
-		err := s.Ledger(0, 0).Sums(Documents{first, isPast}, func(s Sum) error { got[s.Charge] = !got[s.Charge]; return nil })
+		err := s.Ledger(0, pool.Totals{}).Sums(Documents{first, isPast}, func(s Sum) error { got[s.Charge] = !got[s.Charge]; return nil })
 		want := maps.Clone(all)
 		maps.DeleteFunc(want, func(c Charge, _ bool) bool { return c.document() < first || c.document() > last })
 		if err != nil || !maps.Equal(got, want) || others > 3*6 {

@@ -110,10 +110,8 @@ func (o *Ops) ProposeHere(ctx context.Context, p Proposal) (Proposed, error) {
 		if err != nil {
 			return err
 		}
+		toCheck, err = o.foresee(ctx, s, view)
 		span, edit.Pins = new(s.Span()), s.Pins()
-		if p.Mode == review.IfUnchanged {
-			toCheck, err = o.countListed(ctx, s, view)
-		}
 		return err
 	})
 	if err != nil {
@@ -142,25 +140,27 @@ func (o *Ops) ProposeHere(ctx context.Context, p Proposal) (Proposed, error) {
 	return result, nil
 }
 
-// countListed says how many items a guarded edit will put on the list To check. The deciding site applies it to this very version, or not at all.
-// Only an edit that deletes some of an object's or a range's words needs a plan for that.
-func (o *Ops) countListed(ctx context.Context, s *review.Suggestion, view *replica.Reading) (listed int, err error) {
+// foresee plans a suggestion on its base. One that is to wait gets its Meanings. For a guarded edit, it says how many items that will put on the list To check,
+// since the deciding site applies it to this very version, or not at all. Only one that deletes some of an object's or a range's words needs a plan for that.
+func (o *Ops) foresee(ctx context.Context, s *review.Suggestion, view *replica.Reading) (listed int, err error) {
 	v := view.Open()
-	if v.IsPlain() {
+	if v.IsPlain() || s.Mode == review.Suggest && v.IsOfFormat11() {
 		return 0, nil
 	}
-	count := func(base *sheet.Sheet) {
-		if slices.ContainsFunc(s.Guards, func(g review.Guard) bool {
+	plan := func(base *sheet.Sheet) {
+		if s.Mode == review.Suggest {
+			s.Meanings = read.Meanings(s.Plan(base, 1))
+		} else if slices.ContainsFunc(s.Guards, func(g review.Guard) bool {
 			return len(base.Objects(g.From, g.To))+len(vocab.Ranges(base, g.From, g.To)) > 0
 		}) {
 			listed = read.CountListed(s.Plan(base, 1))
 		}
 	}
-	if !v.IsOfFormat11() && v.Sheet().Within(mostPlannedAtOnce, count) {
+	if !v.IsOfFormat11() && v.Sheet().Within(mostPlannedAtOnce, plan) {
 		return listed, nil
 	}
 	err = o.work.WithStructure(ctx, heavy.SheetBytes(view, v), func() []memory.Piece {
-		count(v.Sheet())
+		plan(v.Sheet())
 		return nil
 	})
 	return listed, err
@@ -248,9 +248,9 @@ func makeRoom(guards, guarded, added int, view *replica.Reading, borrowed *heavy
 }
 
 // recallState is for what may be a retry, as it may even if this site has only now heard of it. Another may have given the verdict already.
-// So only a site that has all that was acknowledged before the request began may say that there is none.
+// So only a site that has all that was acknowledged before the request began may say that there is none, or only that it is outdated.
 func (o *Ops) recallState(ctx context.Context, edit docs.Edit, result *Proposed, began mesh.Instant) error {
-	if result.Ack.Duplicate && o.awaitState(ctx, edit, result, 0) == nil && result.State != Pending {
+	if result.Ack.Duplicate && o.awaitState(ctx, edit, result, 0) == nil && result.isFinal() {
 		return nil
 	}
 	if _, err := o.node.Ask(ctx, mesh.ShardOf(edit.Doc), &replica.Staleness{Fresh: true, Since: began}); err != nil {
@@ -293,9 +293,9 @@ func (o *Ops) confirmPending(ctx context.Context, edit docs.Edit, result *Propos
 }
 
 // awaitDecision is for a suggestion whose decision follows by itself. Its site may have taken a retry for a first attempt,
-// so it leaves that pending only if it has all that was acknowledged before the request began.
+// so it leaves that undecided only if it has all that was acknowledged before the request began.
 func (o *Ops) awaitDecision(ctx context.Context, edit docs.Edit, result *Proposed, began mesh.Instant) error {
-	if _ = o.awaitState(ctx, edit, result, verdictWithin-o.node.Now().Sub(began)); result.State != Pending {
+	if _ = o.awaitState(ctx, edit, result, verdictWithin-o.node.Now().Sub(began)); result.isFinal() {
 		return nil
 	}
 	if _, err := o.node.Ask(ctx, mesh.ShardOf(edit.Doc), &replica.Staleness{Fresh: true, Since: began}); err != nil {
@@ -316,6 +316,8 @@ func (o *Ops) awaitState(ctx context.Context, edit docs.Edit, result *Proposed, 
 	}
 	return err
 }
+
+func (p *Proposed) isFinal() bool { return p.State == Applied || p.State == Rejected }
 
 // note takes at least one verdict, and a version that has them.
 func (p *Proposed) note(verdicts []review.Act, version string) {
