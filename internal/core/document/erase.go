@@ -24,6 +24,8 @@ type erasures struct {
 	any     bool                   // the shard has a tombstone
 	pending map[string]mesh.Vector // by name: the shard's applied entries when it was erased
 	fresh   []string               // those that TakeErased has not reported
+
+	originsChecked bool // since a named version was last erased
 }
 
 func (s *Set) loadErasures() error {
@@ -147,6 +149,7 @@ func (s *Set) Erase(name string, at Position) {
 func (s *Set) bury(name string, touched mesh.Vector) {
 	e := &s.erasures
 	e.any, e.pending[name], e.fresh = true, touched, append(e.fresh, name)
+	e.originsChecked = e.originsChecked && !strings.Contains(name, mesh.VersionMark)
 	for _, lacking := range slices.AppendSeq(slices.Collect(maps.Keys(s.gaps.text)), maps.Keys(s.gaps.givenUp)) {
 		if Covers(name, lacking) {
 			s.gaps.noteSaved(lacking, nil)

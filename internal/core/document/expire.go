@@ -123,7 +123,13 @@ func (p *Past) Expire(batch *kv.Batch, cutoff Cutoff, images []Image) (start mes
 			needed[ref] = needed[ref] || i >= len(old) || isNamed(s)
 		}
 	}
-	for _, s := range slices.DeleteFunc(old, isNamed) {
+	p.deleteSegments(batch, slices.DeleteFunc(old, isNamed), needed)
+	p.Tables.PutOrigin(batch, p.Name, t)
+	return start, nil
+}
+
+func (p *Past) deleteSegments(batch *kv.Batch, segments []Segment, needed map[chunk.Ref]bool) {
+	for _, s := range segments {
 		batch.Delete(p.Tables.historyKey(p.Name, s))
 		for _, ref := range s.Chunks() {
 			if !needed[ref] {
@@ -131,8 +137,6 @@ func (p *Past) Expire(batch *kv.Batch, cutoff Cutoff, images []Image) (start mes
 			}
 		}
 	}
-	p.Tables.PutOrigin(batch, p.Name, t)
-	return start, nil
 }
 
 // PutOrigin adds to a batch the text with which a document's history begins.

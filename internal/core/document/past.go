@@ -179,9 +179,12 @@ func (p *Past) AfterHole(version mesh.Vector) (*text.Doc, error) {
 
 // isDeadEnd reports whether the history goes on only from a later origin, as it does after that of a named version.
 func (p *Past) isDeadEnd(version mesh.Vector) bool {
-	goesOn := func(s openSegment) bool { return !s.Origin && version.Includes(s.From) && !version.Includes(s.To) }
 	isLater := func(s openSegment) bool { return s.Origin && s.To != version && s.To.Includes(version) }
-	return !slices.ContainsFunc(p.segments, goesOn) && slices.ContainsFunc(p.segments, isLater)
+	return !p.goesOnFrom(version) && slices.ContainsFunc(p.segments, isLater)
+}
+
+func (p *Past) goesOnFrom(version mesh.Vector) bool {
+	return slices.ContainsFunc(p.segments, func(s openSegment) bool { return !s.Origin && version.Includes(s.From) && !version.Includes(s.To) })
 }
 
 // PurgeIfDue is for a text that is being replayed, and that weighed so much after its last purge. It returns that weight anew.

@@ -19,7 +19,13 @@ type expiry struct {
 	cutoff   document.Cutoff
 	due      []string
 	prepared *deletion
+
+	ofErased   bool         // the search was only for the origins of erased named versions
+	missedOne  bool         // of those
+	nextErased mesh.Instant // the earliest for another such search
 }
+
+func (e *expiry) noteMiss() { e.missedOne = e.missedOne || e.ofErased }
 
 // deletion is a batch that is ready to be written.
 type deletion struct {
@@ -50,18 +56,30 @@ func (k *Keeper) expire(docs *document.Set) {
 		if e.prepared != nil {
 			k.end(e.prepared.doc, replay{})
 		}
-		*e = expiry{keep: keep}
+		*e = expiry{keep: keep, missedOne: e.ofErased}
+	}
+	if e.missedOne {
+		e.missedOne = false
+		docs.RetryErasedOrigins()
 	}
 	switch {
-	case keep == 0 || e.busy:
-	case e.next == 0:
+	case e.busy:
+	case keep != 0 && e.next == 0:
 		e.next = k.clock.Now.Add(min(keep, 10*k.config.Tuning.IdleAfter)) // A start has enough to do.
 	case e.prepared != nil:
 		k.delete(docs)
 	case len(e.due) > 0:
 		k.prepareDeletion(docs)
-	case k.clock.Now >= e.next && k.clock.WallConfirmed:
-		e.next = k.clock.Now.Add(max(keep/searchesPerKeep, time.Second))
+	case k.clock.Now >= e.nextErased && !k.isTooEarly() && docs.TakeErasedOrigins():
+		e.ofErased, e.nextErased = true, k.clock.Now.Add(k.config.Tuning.IdleAfter/2)
+		e.cutoff = document.Cutoff{Parse: k.config.NewParser()}
+		tables := docs.Tables()
+		k.startExpiry(job.Heavy, func() func() {
+			names, err := tables.WithErasedOrigins()
+			return func() { e.due, e.missedOne = names, err != nil }
+		})
+	case keep != 0 && k.clock.Now >= e.next && k.clock.WallConfirmed:
+		e.ofErased, e.next = false, k.clock.Now.Add(max(keep/searchesPerKeep, time.Second))
 		e.cutoff = document.Cutoff{UnixMS: k.clock.Wall.Add(-keep).UnixMilli(), Logged: k.config.LoggedPayloads(), Parse: k.config.NewParser()}
 		tables, cutoff := docs.Tables(), e.cutoff
 		k.startExpiry(job.Heavy, func() func() {
@@ -92,21 +110,29 @@ func (k *Keeper) prepareDeletion(docs *document.Set) {
 	e.due, k.ready = e.due[1:], true
 	doc := docs.Get(d.name)
 	if doc == nil || docs.OnLegalHold(d.name) {
+		e.noteMiss()
 		return
 	}
-	past, cutoff := k.begin(docs, doc, d, d.replayWeight(doc)), e.cutoff
+	past, cutoff, add := k.begin(docs, doc, d, d.replayWeight(doc)), e.cutoff, addExpiry
+	if e.ofErased {
+		add = addErasedOrigins
+	}
 	if past == nil {
+		e.noteMiss()
 		return
 	}
 	d.replay = replay{}
 	k.startExpiry(job.Heavy, func() func() {
 		var batch kv.Batch
-		err := document.Contain(func() error { return addExpiry(&batch, past, cutoff) })
+		err := document.Contain(func() error { return add(&batch, past, cutoff) })
 		again := errors.Is(err, document.ErrExpireAgain)
-		if err != nil && !again {
-			batch = nil
+		return func() {
+			if err != nil && !again {
+				batch = nil
+				e.noteMiss()
+			}
+			e.prepared = &deletion{d, batch, again}
 		}
-		return func() { e.prepared = &deletion{d, batch, again} }
 	})
 }
 
@@ -116,19 +142,28 @@ func (k *Keeper) delete(docs *document.Set) {
 	k.expiry.prepared = nil
 	doc := docs.Get(d.name)
 	if batch == nil || doc == nil || docs.Past(doc) == nil || docs.OnLegalHold(d.name) {
+		if batch != nil {
+			k.expiry.noteMiss()
+		}
 		k.end(d, replay{})
 		return
 	}
 	k.startExpiry(job.Disk, func() func() {
 		err := disk.Commit(batch) // If it fails, the next search finds the same history.
 		return func() {
-			if again && err == nil {
+			if err != nil {
+				k.expiry.noteMiss()
+			} else if again {
 				k.expiry.due = append(k.expiry.due, d.name)
 			}
 			d.indexed = nil
 			k.end(d, replay{})
 		}
 	})
+}
+
+func addErasedOrigins(batch *kv.Batch, past *document.Past, cutoff document.Cutoff) error {
+	return past.DeleteUnnamedOrigins(batch, cutoff.Parse)
 }
 
 // addExpiry deletes the old segments, and what the index has of them.

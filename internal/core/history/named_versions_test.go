@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"testing"
+	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/text"
@@ -80,4 +81,36 @@ func TestAVersionWhoseNameIsErasedExpiresThoughNobodyEdits(t *testing.T) {
 			r.Fatalf("the version whose name was erased gives %v", err)
 		}
 	})
+}
+
+func TestAnErasedNamesOriginGoesInMinutesWhateverTheRetention(t *testing.T) {
+	for _, period := range []time.Duration{0, 10_000 * keep} {
+		eachSeed(t, func(r *rig) {
+			old := r.age()
+			kept, erased := r.made[old-20].Version, r.made[old-90].Version
+			r.name(kept)
+			r.name(erased)
+			r.clock.WallConfirmed = true
+			r.pass(0)
+			r.keeper.config.Tuning.Keep = KeepFor(period)
+			r.pass(0)
+			r.pass(time.Hour)
+
+			var batch kv.Batch
+			name := fmt.Sprint(r.doc.Name(), mesh.VersionMark, slices.Index(r.versions, erased))
+			r.docs.Erase(name, r)
+			r.docs.TakeErased()
+			r.pass(time.Minute)
+			r.docs.AddErasure(&batch, name, true)
+			r.must(r.tables.Disk.Commit(batch))
+			r.docs.FinishErasure(name)
+			r.pass(time.Minute)
+			reader := r.reader()
+			r.wantEntries(r.list(reader, Query{}), r.made[old:])
+			r.wantVersions(reader, []mesh.Vector{kept, r.made[old].Version})
+			if _, err := reader.TextAt(erased); !errors.Is(err, document.ErrNotHeld) {
+				r.Fatalf("the version whose name was erased gives %v", err)
+			}
+		})
+	}
 }
