@@ -69,6 +69,37 @@ test("a comment waits, with its words, if its clause is moved while she writes i
   );
 });
 
+test("a comment whose words have gone still waits for others after a reload", async (t) => {
+  const doc = await Doc.of(text);
+  const [ada, bo] = await doc.openForBoth(t);
+  await beginComment(ada, "Too");
+  await moveMeanwhile(ada, bo);
+  await ada.type(" long.");
+  await ada.reload();
+  await ada.isTold(/You had begun a comment/);
+});
+
+for (const keys of [["Shift+End"], ["End", "Home", "Shift+End"]]) {
+  test(`a colleague's cursor does not change what ${keys.join(", ")} selects of a wrapped clause`, async (t) => {
+    const doc = await Doc.of(`${clause}\nLong ${"words that wrap ".repeat(20)}\nLast.`, {
+      op: "paragraph",
+      from: 0,
+      to: 40,
+      set: { list: "legal" },
+    });
+    const [ada, bo] = await doc.openForBoth(t);
+    const selected = async (his: string, paragraph: number) => {
+      await bo.select(his);
+      await bo.press("Home");
+      await ada.page.locator(".ProseMirror p").nth(paragraph).locator(".their-caret").waitFor({ state: "attached" });
+      await ada.select("Long");
+      await ada.press("Home", ...keys);
+      return ada.page.evaluate(() => getSelection()!.toString().trim());
+    };
+    assert.equal(await selected("Long", 1), await selected("Last", 2));
+  });
+}
+
 test("Share never overtakes a rewording whose request was lost", async (t) => {
   const doc = await Doc.of(text);
   const ada = await doc.openFor(t, "Ada");

@@ -160,10 +160,10 @@ test("a pasted figure that a length lowers is a subscript", async (t) => {
 test("pasted figures stay apart at the top of a line, behind a bracket, and out of a row that the copy lacks", async (t) => {
   const doc = await Doc.of("\nEnd.", { op: "format", from: 1, to: 4, set: { bold: true } });
   const ada = await doc.openFor(t, "Ada");
-  const raised = `10<span style="vertical-align:top">6</span> (1+r)<span style="position:relative;top:-0.5em">12</span>`;
-  await ada.paste({ "text/html": `<span>100</span><span>30</span> ${raised}`, "text/plain": "100\n30 106 (1+r)12" });
+  const raised = `10<span style="vertical-align:top">6</span> (1+r)<span style="position:relative;top:-0.5em">12</span> (a)<span style="display:inline-block;vertical-align:top">So</span>`;
+  await ada.paste({ "text/html": `<span>100</span><span>30</span> ${raised}`, "text/plain": "100\n30 106 (1+r)12 (a)So" });
   await ada.saved();
-  assert.deepEqual([await doc.text(), await doc.formatted("script")], ["100\v30 106 (1+r)12\nEnd.", ["6", "12"]]);
+  assert.deepEqual([await doc.text(), await doc.formatted("script")], ["100\v30 106 (1+r)12 (a)So\nEnd.", ["6", "12"]]);
 });
 
 test("a fraction or a sign in a symbol font is not pasted as other characters", async (t) => {

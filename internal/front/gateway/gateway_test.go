@@ -120,7 +120,7 @@ func TestAKeyThatIsAWordStaysInTheModelsWords(t *testing.T) {
 				w.Header().Set("Content-Type", kind)
 				answer := `{"choices":[{"delta":{"content":"Notwithstanding ` + key + `."}}]}`
 				if kind == "text/event-stream" {
-					answer = "data: " + answer + "\n\ndata: [DONE]\n\n"
+					answer = "data: " + answer + "\n\ndata: " + `{"error":{"message":"bad key ` + key + `"}}` + "\n\ndata: [DONE]\n\n"
 				}
 				io.WriteString(w, answer)
 			}))
@@ -128,7 +128,7 @@ func TestAKeyThatIsAWordStaysInTheModelsWords(t *testing.T) {
 			provider, _ := NewProvider(model.URL, key)
 			g, w := New(t.Context(), "east/e1", willingPool{}, memory.NewPool(8<<20), Providers{"openai": provider}), httptest.NewRecorder()
 			err := g.Serve(w, Request{Context: t.Context(), Dialect: OpenAI, Body: []byte(`{"model":"m"}`), BodyRead: func() {}, Lapsed: func() bool { return false }})
-			if got := w.Body.String(); err != nil || !strings.Contains(got, "Notwithstanding "+want+".") {
+			if got := w.Body.String(); err != nil || !strings.Contains(got, "Notwithstanding "+want+".") || strings.Contains(got, "bad key "+key) {
 				t.Errorf("with the key %s, as %s: %v, %q", key, kind, err, got)
 			}
 		}

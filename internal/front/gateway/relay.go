@@ -122,11 +122,22 @@ func (c *call) withoutKey(data []byte) []byte {
 }
 
 // inAnswer is withoutKey for what the model wrote. It never sees the key, so one that is a word, as a local server's may be, is there as that word.
-func (c *call) inAnswer(data []byte) []byte {
-	if strings.TrimFunc(c.provider.key(), unicode.IsLetter) == "" {
-		return data
+// It is given a body or an event, and the JSON within that.
+func (c *call) inAnswer(whole, data []byte) []byte {
+	key := c.provider.key()
+	if strings.TrimFunc(key, unicode.IsLetter) == "" && bytes.Contains(data, []byte(key)) && !mayBeError(data) {
+		return whole
 	}
-	return c.withoutKey(data)
+	return c.withoutKey(whole)
+}
+
+func mayBeError(data []byte) bool {
+	var event struct {
+		Type     string
+		Error    any
+		Response struct{ Error any }
+	}
+	return json.Unmarshal(data, &event, json.MatchCaseInsensitiveNames(true)) != nil || event.Type == "error" || event.Error != nil || event.Response.Error != nil
 }
 
 // relay passes a provider's answer on, and ends the call. giveUp breaks the provider's connection.
@@ -148,7 +159,7 @@ func (c *call) relay(a *agent, response *http.Response, giveUp func()) error {
 		return c.errOnlyReasoning()
 	}
 	c.thoughts.remember(c.model, read)
-	body = c.inAnswer(body)
+	body = c.inAnswer(body, body)
 	lastByte := max(len(body)-1, 0)
 	c.begin(a, response)
 	a.send(body[:lastByte])

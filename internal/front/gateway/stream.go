@@ -55,7 +55,7 @@ func (s *stream) Read(p []byte) (int, error) {
 
 func (s *stream) flush() {
 	if len(s.queued) > 0 {
-		s.agent.send(s.inAnswer(s.queued))
+		s.agent.send(s.queued)
 		s.queued = s.queued[:0]
 	}
 }
@@ -80,7 +80,7 @@ func (c *call) relayStream(a *agent, response *http.Response, giveUp func()) err
 		wasTurnedAway = wasTurnedAway || s.turnedAway
 		switch m.event(data) {
 		case pass:
-			s.queued = append(s.queued, events.Bytes()...)
+			s.queued = append(s.queued, c.inAnswer(events.Bytes(), data)...)
 		case last:
 			lastEvent = events.Bytes()
 		}
@@ -97,7 +97,7 @@ func (c *call) relayStream(a *agent, response *http.Response, giveUp func()) err
 		lastEvent = c.errorEvent(c.errOnlyReasoning())
 	}
 	c.end(read)
-	a.send(c.inAnswer(lastEvent))
+	a.send(c.inAnswer(lastEvent, dataOf(lastEvent)))
 	s.silence.Reset(lastWords)
 	_, _ = io.CopyN(io.Discard, response.Body, maxErrorBody) // So that the connection can be used again.
 	return a.finish()

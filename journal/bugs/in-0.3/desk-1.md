@@ -10,6 +10,7 @@ The dialogs read the selection only at Save, when it had collapsed.
 
 ## Fix
 A dialog follows the characters that it was opened at. If any is deleted, Save does nothing and says so. A comment waits once all its words have gone. The draft stays.
+A tester found that a reload let such a comment through (aims-7), which is mended.
 
 ## Cost
 The person has to choose the place again.

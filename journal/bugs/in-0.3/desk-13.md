@@ -10,6 +10,7 @@ Chromium moves the selection wrongly from beside an element that cannot be edite
 
 ## Fix
 From there, the page itself moves to the edge of a line or into the next paragraph (`view/past-widgets.ts`).
+A tester found that Shift-End took two lines of a wrapped clause (aims-5), which is mended. Ctrl-Right can still stay at a cursor that ends a paragraph.
 
 ## Cost
 None.

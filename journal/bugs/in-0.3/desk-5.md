@@ -1,4 +1,4 @@
-# desk-5: one person's touching suggestions outdated each other
+# desk-5: one person's touching suggestions outdated each other (open)
 
 Found by a tester, in Chromium on three real nodes. 0.3 has it too.
 
@@ -9,10 +9,10 @@ The page drew "45 working days", and accepting all gave "45 days".
 A suggestion that grew up to another of hers never joined it.
 
 ## Fix
-As it is sent, it takes in those of hers that it touches. Undo gives them back. A cut or a move stays apart, so it can still outdate a neighbour, which is listed.
+Tried and undone: as it was sent, it took in those that it touched. A tester showed that a pause then gave "4 working5" (aims-3), and that a neighbour which had been accepted unseen came twice (aims-4). Those are worse than a listed suggestion.
 
 ## Cost
 None.
 
 ## Tests
-`web/browser/suggested-moves.test.ts`.
+`web/browser/suggested-moves.test.ts`, marked.

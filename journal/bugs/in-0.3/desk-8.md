@@ -10,6 +10,7 @@ The key was replaced in all that came back.
 
 ## Fix
 A key of only letters is left in a successful answer. It is still taken out of errors and headers. A model never sees the key.
+A tester found the key in an error event of a stream (aims-2). Events are now judged one by one.
 
 ## Cost
 A server that repeats such a key within a successful answer shows it.

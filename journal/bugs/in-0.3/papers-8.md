@@ -10,6 +10,7 @@ The reader knew neither `vertical-align: top` nor a shift behind a bracket. The 
 
 ## Fix
 Both count as scripts within a word. Where the plain text of the clipboard has the same characters, its line ends part the words.
+A tester found that a box aligned to the top was raised (aims-6), which is mended.
 
 ## Cost
 None.

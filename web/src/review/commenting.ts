@@ -49,7 +49,7 @@ export class Commenting {
     const about = this.form.draftedAbout;
     if (!about) return;
     const { words, ...range } = about;
-    if (range.to <= this.editor.view.text.length && this.wordsOf(range) === words) this.open(range);
+    if (words !== "" && range.to <= this.editor.view.text.length && this.wordsOf(range) === words) this.open(range);
     else tell("You had begun a comment, and the text has changed since. Select its words and press Comment to go on with it.");
   }
 

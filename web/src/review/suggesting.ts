@@ -43,7 +43,7 @@ interface Proposal extends Own {
   earlier: Change[];
   /** The ranges that it cuts, each with its words. */
   moved: Change[];
-  /** The person's suggestions that it has cut, typed over or taken in. Undo suggests them again. */
+  /** The person's suggestions that it has cut or typed over. Undo suggests them again. */
   replaced: Wording[];
   /** If it is a move, the words that went on the clipboard. */
   cutWords?: string;
@@ -125,29 +125,11 @@ export class Suggesting {
     const proposal = this.open;
     if (!proposal) return;
     const { outgoing } = proposal;
-    this.takeInNeighbours(proposal);
     this.open = undefined;
     if (proposal.blank && !outgoing.withdraws) return this.outbox.discard(outgoing);
     if (!proposal.blank) this.made = [...this.made, proposal].slice(-mostSteps);
     this.sent.push(proposal);
     void this.outbox.send(outgoing).then(() => setTimeout(() => this.forget(outgoing), outgoing.refusal ? 0 : handoverMs));
-  }
-
-  /** Suggestions that touch become one, since accepting either would outdate the other. A cut stays apart for its paste. */
-  private takeInNeighbours(proposal: Proposal): void {
-    const isSimple = (own: Own) => own.changes.length === 1 && !isEmpty(own.changes[0]) && this.wordingOf(own).moved.length === 0;
-    if (proposal.disturbed || !isSimple(proposal)) return;
-    const others = this.allOwn.filter((own) => own !== proposal && isSimple(own) && touches(own.changes[0], proposal.changes[0]));
-    if (others.length === 0) return;
-    const wordings = others.map((own) => this.wordingOf(own));
-    const parts = inOrder([proposal, ...wordings].map(({ changes }) => changes[0]));
-    const pasted = [proposal, ...wordings].flatMap(({ pasted = [] }) => pasted);
-    const whole = joined(parts.map(({ insert }) => pastedAs(insert, pasted)));
-    proposal.changes = [{ from: parts[0].from, to: Math.max(...parts.map(({ to }) => to)), insert: whole.words }];
-    Object.assign(proposal, { pasted: [whole], earlier: [], replaced: [...proposal.replaced, ...wordings] });
-    this.word(proposal);
-    for (const { id } of others) this.withdraw(id);
-    this.host.redraw();
   }
 
   private forget(outgoing: Outgoing): void {

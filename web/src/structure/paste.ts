@@ -147,7 +147,8 @@ class Reader {
   private scriptWithinWord(style: string): TextFormat {
     const length = (name: string) => parseFloat(valueIn(style, name) ?? "") || 0;
     const offset = valueIn(style, "position") === "relative" ? length("bottom") - length("top") : 0;
-    const edge = /top|bottom/.exec(valueIn(style, "vertical-align") ?? "")?.[0];
+    const isBox = valueIn(style, "display")?.startsWith("inline-");
+    const edge = !isBox && /top|bottom/.exec(valueIn(style, "vertical-align") ?? "")?.[0];
     const raise = (edge && (edge === "top" ? 1 : -1)) || length("vertical-align") || length("mso-text-raise") || offset;
     return raise && !this.space && /[\p{L}\p{N}\p{Pe}]/u.test(this.text.slice(-1)) ? { script: raise > 0 ? "super" : "sub" } : {};
   }

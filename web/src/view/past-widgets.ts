@@ -19,7 +19,7 @@ export function keysPastWidgets(viewOf: () => EditorView): Keys {
     const view = viewOf();
     const { doc, selection, tr } = view.state;
     const isBeside = [...view.dom.querySelectorAll(".ProseMirror-widget")].some((widget) => view.posAtDOM(widget, 0) === selection.head);
-    const head = isBeside && selection instanceof TextSelection && (extend || selection.empty) ? find(view, side) : undefined;
+    const head = isBeside && selection instanceof TextSelection && (extend || selection.empty) ? find(view, side, extend) : undefined;
     if (head !== undefined)
       view.dispatch(tr.setSelection(TextSelection.create(doc, extend ? selection.anchor : head, head)).scrollIntoView());
     return head !== undefined;
@@ -33,13 +33,18 @@ export function keysPastWidgets(viewOf: () => EditorView): Keys {
 }
 
 /** Of the line as it is wrapped on the screen. */
-function edgeOfLine(view: EditorView, side: Side): number | undefined {
+function edgeOfLine(view: EditorView, side: Side, extend: boolean): number | undefined {
   const { $head } = view.state.selection;
-  const { top, bottom } = view.coordsAtPos($head.pos, side);
-  const isOnLine = (box: { top: number; bottom: number }) => (side > 0 ? box.top < bottom : box.bottom > top);
+  const edge = side > 0 ? $head.end() : $head.start();
+  if ($head.pos === edge) return edge;
+  const first = view.coordsAtPos($head.pos + side, -side);
+  const isOnLine = ({ top, bottom }: typeof first) =>
+    (side > 0 ? top < (first.top + first.bottom) / 2 : bottom > (first.top + first.bottom) / 2) ||
+    Math.abs(top + bottom - first.top - first.bottom) < first.bottom - first.top;
   let at = $head.pos;
-  while (at !== (side > 0 ? $head.end() : $head.start()) && isOnLine(view.coordsAtPos(at + side, -side))) at += side;
-  return at;
+  while (at !== edge && isOnLine(view.coordsAtPos(at + side, -side))) at += side;
+  // A cursor behind the space at which a line wraps would be drawn on the next.
+  return side > 0 && !extend && at !== edge && $head.doc.textBetween(at - 1, at) === " " ? at - 1 : at;
 }
 
 function nextParagraph(view: EditorView, arrow: Side): number | undefined {
