@@ -123,6 +123,8 @@ func nodeState(n node.NodeStatus) string {
 		return "refused: " + n.Refused
 	case !n.Up:
 		return "down"
+	case n.Failing:
+		return "disk full or failing"
 	case n.Draining:
 		return "draining"
 	case n.Relayed:

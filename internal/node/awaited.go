@@ -61,18 +61,28 @@ func (n *Node) failingNodes(shards []ShardStatus) (sentences []string) {
 }
 
 // describeBadDisks names the sites whose empty or old disks stop some shards.
-func describeBadDisks(shards []ShardStatus) (sentences []string) {
+func (n *Node) describeBadDisks(shards []ShardStatus) (sentences []string) {
 	for _, shard := range shards {
 		if len(shard.BadDisks) < 2 {
 			continue
 		}
 		sentence := fmt.Sprintf("%s are on empty or old disks, and their last disks may hold acknowledged edits that no other site has. "+
-			"Start one of them on its last disk, or run `quillmesh override %s --yes` to give those edits up.", strings.Join(shard.BadDisks, " and "), shard.BadDisks[0])
+			"Start one of them on its last disk, or run `quillmesh override %s --yes` to give those edits up.", strings.Join(shard.BadDisks, " and "), n.overrideOf(shard.BadDisks))
 		if !slices.Contains(sentences, sentence) {
 			sentences = append(sentences, sentence)
 		}
 	}
 	return sentences
+}
+
+// overrideOf gives the arguments of an override of some sites' disks. A node takes its own site's name only as an order to move shards.
+func (n *Node) overrideOf(bad []string) string {
+	for site := range mesh.Everyone.Without(n.site).All() {
+		if url, _ := n.runningNodeAt(site, n.clock.Now()); url != "" && !slices.Contains(bad, n.sites[site]) {
+			return bad[0] + " --url " + url
+		}
+	}
+	return bad[slices.IndexFunc(bad, func(site string) bool { return site != n.Site() })]
 }
 
 // describeGivenUp tells of the documents that wait for an operator to erase them.

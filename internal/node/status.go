@@ -27,7 +27,7 @@ type Status struct {
 	Sites   []string      `json:"sites"`
 	Nodes   []NodeStatus  `json:"nodes"`
 	Shards  []ShardStatus `json:"shards"` // this site's replicas
-	// Backfilled is true while every replica at this site is a full copy, ledger and old IDs included, none is moving,
+	// Backfilled is true while every replica at this site is a full copy, ledger and old IDs included, none is moving or on a failing disk,
 	// and their nodes and this one have fetched the audit log.
 	Backfilled bool `json:"backfilled"`
 	// FullCopyInSeconds estimates when the copying will end. It is absent if nothing is being copied, or some replica does not yet know what it lacks.
@@ -50,6 +50,7 @@ type NodeStatus struct {
 	Up          bool    `json:"up"`
 	Relayed     bool    `json:"relayed,omitempty"` // reached only through another node
 	Draining    bool    `json:"draining,omitempty"`
+	Failing     bool    `json:"failing,omitempty"` // its disk is full, failing or hung, which also drains it
 	Refused     string  `json:"refused,omitempty"` // why we will not talk to it
 	RoundTripMS float64 `json:"round_trip_ms"`
 	Shards      int     `json:"shards"`
@@ -128,11 +129,13 @@ func (n *Node) Status(ctx context.Context) Status {
 	s.FullCopyInSeconds = timeToFullCopy(s.Shards)
 	s.Waiting = append(s.Waiting, n.failingNodes(s.Shards)...)
 	s.Waiting = append(s.Waiting, n.describeDisplaced()...)
-	s.Waiting = append(s.Waiting, describeBadDisks(s.Shards)...)
+	s.Waiting = append(s.Waiting, n.describeBadDisks(s.Shards)...)
 	s.Waiting = append(s.Waiting, describeGivenUp(s.Shards)...)
 	for _, node := range s.Awaited {
 		s.Waiting = append(s.Waiting, node.String())
 	}
+	fallsBehind := func(node NodeStatus) bool { return node.Site == s.Site && node.Failing && node.Shards > 0 }
+	s.Backfilled = s.Backfilled && !slices.ContainsFunc(s.Nodes, fallsBehind)
 	for _, shard := range s.Shards {
 		s.Backfilled = s.Backfilled && shard.Backfilled && shard.MovingTo == "" && !shard.LacksAuditLog
 		if shard.Waiting != "" && !slices.Contains(s.Waiting, shard.Waiting) {
@@ -145,7 +148,7 @@ func (n *Node) Status(ctx context.Context) Status {
 func (n *Node) describeNodes(layout *directory.Layout) []NodeStatus {
 	nodes := []NodeStatus{{
 		Site: n.Site(), Node: n.Name(), URL: n.config.Self.URL, Build: n.config.Build, ReadsFormat: wire.NewestFormat,
-		Up: true, Draining: n.replicas.Unwilling(), Shards: layout.Mine.Len(), MemoryBytes: int64(n.config.Memory),
+		Up: true, Draining: n.replicas.Unwilling(), Failing: n.replicas.Failing(), Shards: layout.Mine.Len(), MemoryBytes: int64(n.config.Memory),
 	}}
 	now := n.clock.Now()
 	for _, link := range n.links.Peers() {
@@ -156,7 +159,7 @@ func (n *Node) describeNodes(layout *directory.Layout) []NodeStatus {
 		news := c.News()
 		node := NodeStatus{
 			Site: n.sites[c.Site], Node: c.Name, URL: cmp.Or(news.URL, n.lastURL(c.ID)), Build: news.Build, ReadsFormat: news.ReadsFormat,
-			Up: link.Reachable && !c.Down(now), Relayed: link.Via != "", Draining: news.Unwilling(),
+			Up: link.Reachable && !c.Down(now), Relayed: link.Via != "", Draining: news.Unwilling(), Failing: news.Failing,
 			RoundTripMS: float64(link.RoundTrip.Microseconds()) / 1000, Shards: layout.HostedBy(c).Len(), MemoryBytes: news.MemoryBytes,
 		}
 		if link.Err != nil {

@@ -187,9 +187,10 @@ func (r *Reconciler[R]) Drain(drain bool) bool { return r.draining.Swap(drain) !
 func (r *Reconciler[R]) Force() { r.forcedUntil.Store(int64(r.env.Now().Add(forceFor))) }
 
 // Unwilling reports whether this node is draining, or its disk is failing.
-func (r *Reconciler[R]) Unwilling() bool { return r.draining.Load() || r.failing() }
+func (r *Reconciler[R]) Unwilling() bool { return r.draining.Load() || r.Failing() }
 
-func (r *Reconciler[R]) failing() bool {
+// Failing reports whether its disk is full, failing or hung.
+func (r *Reconciler[R]) Failing() bool {
 	return r.env.Now() < mesh.Instant(r.failingUntil.Load()) || r.directory.OutOfService()
 }
 
@@ -208,7 +209,7 @@ func (r *Reconciler[R]) willing(alive []string, now mesh.Instant) []string {
 
 // kept is the shards that this node could go on with from its own disk. A copy that has not run since the node started is worth a try.
 func (r *Reconciler[R]) kept() (shards placement.Set) {
-	if r.failing() {
+	if r.Failing() {
 		return 0
 	}
 	for shard := range (r.copies &^ r.outdated).Each() {
@@ -284,7 +285,7 @@ func (r *Reconciler[R]) currentCondition(shard mesh.Shard) *replica.Condition {
 
 // announce tells the others what this node is doing about moves. A replica that has left has been stopped by now.
 func (r *Reconciler[R]) announce() {
-	a := directory.Announcement{Leaving: r.planner.mover.Leaving, Watching: r.copies, Draining: r.draining.Load(), Failing: r.failing()}
+	a := directory.Announcement{Leaving: r.planner.mover.Leaving, Watching: r.copies, Draining: r.draining.Load(), Failing: r.Failing()}
 	if !r.Ready() {
 		a.Watching = placement.All
 	}

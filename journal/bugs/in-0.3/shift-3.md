@@ -14,5 +14,13 @@ It is also set aside if all three disks are restored ones, and the other two sha
 ## Cost
 A `given-up-*` folder at that site. If its copy has the highest ballot, as after an override, the shards still wait for an operator.
 
-## Test
+## What is left
+The tester found two more cases, which 0.3 has too. Both wait, lose nothing, and open once that site starts on an empty disk.
+
+- The other two sites have rebooted on their own disks. Nothing then shows that those are not the ones that were given up, so that wait is on purpose.
+- The three copies are of three ages: after the earlier restore, the one that it restored, and one that it gave up. By reading, only one site is in a later view, so the third's replica never stops.
+  It could stop on one site's word if all three are restored. That changes a rule of the views, and needs a model first. It was not tried.
+
+## Tests
+`TestBugAFullRestoreFromCopiesOfThreeAgesNeverOpens`, which is marked as expected to fail but does not always, and
 `TestACopyFromBeforeAnEarlierRestoreIsSetAsideOnlyInAFullRestore`.
