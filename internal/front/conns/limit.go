@@ -234,6 +234,9 @@ type trackedConn struct {
 	headBegun atomic.Bool  // net/http has some of that header
 	readAhead atomic.Int64 // the most that can have come with earlier requests, and is not counted
 	read      atomic.Int64 // bytes in all
+	drained   atomic.Bool  // net/http has had to wait for this header's first bytes
+	drainedAt atomic.Int64 // how many had been read when it last began to
+	usedUp    atomic.Int64 // how many cannot be part of this header
 	firstRead sync.Once
 	counted   *countedConn // at a secure node
 	closed    atomic.Bool

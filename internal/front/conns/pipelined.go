@@ -16,6 +16,7 @@ func (c *trackedConn) expectHead(state http.ConnState) {
 		most = shortHead
 	}
 	c.headBegun.Store(false)
+	c.drained.Store(false)
 	c.readAhead.Store(most)
 }
 
@@ -28,9 +29,12 @@ func (c *trackedConn) SetReadDeadline(t time.Time) error {
 // countReadAhead precedes a read. Those bytes have been parsed already, so if there is no room for them the connection cannot wait.
 func (c *trackedConn) countReadAhead() error {
 	if !c.headBegun.Load() {
+		if c.inHead.Load() && !c.drained.Swap(true) { // At most a part of a TLS record is left, which came since the last time.
+			c.usedUp.Store(c.drainedAt.Swap(c.read.Load()))
+		}
 		return nil
 	}
-	bytes := min(c.readAhead.Swap(0), c.read.Load())
+	bytes := min(c.readAhead.Swap(0), c.read.Load()-c.usedUp.Load())
 	if bytes == 0 {
 		return nil
 	}

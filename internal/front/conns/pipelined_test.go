@@ -60,3 +60,21 @@ func TestAPipelinedHeaderIsCountedAndAnsweredAndAnIdleConnectionIsNot(t *testing
 		}
 	})
 }
+
+func TestAHeaderInTwoPiecesDoesNotCountForAllThatItsConnectionHasCarried(t *testing.T) {
+	behindShare(t, func(t *testing.T, s *Share, dial func() net.Conn) {
+		conn, head := dial(), "GET / HTTP/1.1\r\nHost: ann\r\n"
+		for range 200 {
+			fmt.Fprint(conn, head+"\r\n")
+			if _, err := http.ReadResponse(bufio.NewReader(conn), nil); err != nil {
+				t.Fatal(err)
+			}
+			synctest.Wait()
+		}
+		fmt.Fprint(conn, head)
+		synctest.Wait()
+		if bytes := s.all.Used() - connBytes; bytes > 4*len(head)*headFactor {
+			t.Errorf("it counts for %d bytes", bytes)
+		}
+	})
+}
