@@ -23,6 +23,7 @@ func (n *Node) openPolicy(disk kv.Disk) (err error) {
 // clusterForPolicy waits for no replica, since any of them may be stalled.
 func (n *Node) clusterForPolicy() (cluster policy.Cluster) {
 	layout, now := n.directory.Layout(), n.clock.Now()
+	cluster.Hosts = layout.Mine != 0
 	for _, c := range n.directory.Peers() {
 		cluster.Peers = append(cluster.Peers, policy.Peer{
 			Name: c.ID, Site: c.Site, Answering: c.Up(now), Hosts: layout.HostedBy(c) != 0,

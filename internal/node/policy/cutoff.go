@@ -19,7 +19,7 @@ import (
 // that record was durable. So either the cutoff lists the change, or the node that took the change sees that its maker is shut out.
 //
 // A restore gives up the cutoffs that its backup lacks, though an old disk may bring them back. So none from before
-// the last restore voids what that restore found in force.
+// the last restore voids what that restore found in force. A restore may be given up too, so none from after it voids a wall or a revocation from before.
 
 // maker is on whose right a record was made. Those of earlier builds do not say, so only a restore makes them void.
 type maker struct {
@@ -153,7 +153,8 @@ func (c *cutoffs) barOf(r record) (*bar, []holder) {
 func (c *cutoffs) keeps(b *bar, a *act) bool {
 	for _, made := range c.of[b.digest] {
 		overrules := func(later *cutoff) bool { return made.Restore < later.Restore && later.lists(a) }
-		if !made.lists(a) && a.Restore <= made.Restore && !slices.ContainsFunc(c.restored, overrules) {
+		covers := a.Restore == made.Restore || a.letsIn && a.Restore < made.Restore
+		if covers && !made.lists(a) && !slices.ContainsFunc(c.restored, overrules) {
 			return false
 		}
 	}

@@ -200,3 +200,37 @@ func TestWhatWasVoidInABackupStaysVoidAfterItsRestore(t *testing.T) {
 		}
 	})
 }
+
+// afterADrill has Mallory make changes and leave. An earlier backup is restored on other disks, and one of those then joins the first disks.
+func afterADrill(t *testing.T, hers []attempt) {
+	run(t, three, func(n *network) {
+		monday, revoke := n.disks["a1"].backup(), Request{Revocation: auth.Revocation{ID: "mallory"}}
+		for _, a := range hers {
+			if _, err := n.lists["a1"].Offer(n.as("mallory"), a.Request); err != nil {
+				n.Fatal(err)
+			}
+		}
+		n.shutOut("a1", revoke)
+		n.stop(three...)
+		a, b := n.disks["a1"], n.disks["b1"]
+		for _, name := range three {
+			n.putBack(name, monday)
+		}
+		n.start(three...)
+		n.wantComplete(true, three...)
+		n.shutOut("c1", revoke)
+		n.stop(three...)
+		n.with(func() { n.disks["a1"], n.disks["b1"] = a, b })
+		n.start(three...)
+		time.Sleep(2 * time.Second)
+		for i, a := range hers {
+			if !a.isInForce(n.lists["a1"]) {
+				n.Errorf("her change %d is void", i)
+			}
+		}
+	})
+}
+
+func TestNoDiskFromARestoreTakesDownAnEarlierWallOrRevocation(t *testing.T) {
+	afterADrill(t, attempts()[2:])
+}

@@ -61,7 +61,8 @@ type Cluster struct {
 	Peers []Peer
 	// Placed is the sites at which every shard has a host.
 	Placed mesh.SiteSet
-	// Standing is this node's own.
+	// Hosts and Standing are this node's own.
+	Hosts    bool
 	Standing Standing
 	// Clear has, for each site, those of this node's shards in which that site answers, or has been dropped.
 	// In any other, the site may have logged changes that nobody has heard of, and that would be committed at its return.

@@ -175,7 +175,7 @@ func (n *network) seenFrom(self string) Cluster {
 	var names []string
 	n.with(func() {
 		names = slices.Collect(maps.Keys(n.disks))
-		c.Standing = n.standing(self)
+		c.Standing, c.Hosts = n.standing(self), n.hosted(self) != 0
 		for site := range (mesh.Everyone &^ n.undropped).All() {
 			c.Clear[site] = placement.All
 		}

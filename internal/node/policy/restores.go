@@ -109,16 +109,19 @@ func (l *List) loadOrigin() error {
 // They must if only one site has lost any. Otherwise a list counts only if its shards have gone on, since its node may have long been dead.
 func (l *List) restoredDisks() (restored []origin) {
 	cluster, lost, wentOn := l.cluster(), mesh.SiteSet(0), false
-	hear := func(site mesh.Site, a answer) {
-		if a.origin == inUse {
+	hear := func(site mesh.Site, hosts bool, a answer) {
+		switch {
+		case a.origin == inUse:
 			wentOn = wentOn || a.standing != Standing{}
-		} else if lost = lost.With(site); a.origin != blank {
-			restored = append(restored, a.origin)
+		case a.origin != blank:
+			lost, restored = lost.With(site), append(restored, a.origin)
+		case hosts:
+			lost = lost.With(site)
 		}
 	}
-	hear(l.config.Site, answer{standing: cluster.Standing, origin: l.origin})
+	hear(l.config.Site, cluster.Hosts, answer{standing: cluster.Standing, origin: l.origin})
 	for _, peer := range cluster.Peers {
-		hear(peer.Site, l.answers[peer.Name])
+		hear(peer.Site, peer.Hosts, l.answers[peer.Name])
 	}
 	if wentOn || lost.Len() < 2 {
 		return nil

@@ -110,3 +110,15 @@ func TestANodeThatWasDeadAtTheBackupDoesNotOpenARestoredCluster(t *testing.T) {
 		})
 	}
 }
+
+func TestAnEmptyNodeThatJoinsBesideOneRestoredSiteClosesNothing(t *testing.T) {
+	names := []string{"a1", "b1", "b2", "c1"}
+	run(t, names, func(n *network) {
+		n.stop(names...)
+		n.putBack("a1", n.disks["a1"].backup())
+		n.putBack("b2", nil)
+		n.with(func() { n.drained = map[string]bool{"b2": true} })
+		n.start(names...)
+		n.wantClosed(false, names)
+	})
+}
