@@ -1,6 +1,6 @@
 # stalls-6: a starved node passed the least memory budget
 
-**The cause that we inferred is fixed.** Known from the project's own documents and journal.
+**Open, though the cause that we inferred is fixed.** Known from the project's own documents and journal.
 
 ## How it showed
 A node [reached 276 MB of 256](../stalls-6.md#cost) on three cores, while the contract's history was indexed.
@@ -17,7 +17,9 @@ A fixed lower bound on replays would have refused the contract's history for goo
 At 256 MB, the contract's history may get 503 while there are more than about 800 TLS connections. Peak has 550.
 
 ## What is left
-The run that showed it was not repeated, so it may have had other causes too. Two replays at once are each held against the connections alone.
+**It had other causes too.** We ran Peak again for 160 s on three quiet cores, and asked for a clause's history from 130 s. The nodes were at 225 to 235 MB until some 145 s, and then peaked at 280, 283 and 305. Meanwhile 1,200 requests were retried, and the history got only 503. That is not traced, and no test shows it.
+Two replays at once are each held against the connections alone.
 
 ## Tests
 `TestTheContractItsReplayAndWaitingClientsFitTheLeastBudget` and `TestAReplayGivesWayToConnectionsThatComeLater`.
+`TestBugACrowdOfConnectionsLeavesNoRoomForTheContractsReplayOnTheLeastBudget` shows the cost, and is marked as expected to fail.
