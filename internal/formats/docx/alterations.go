@@ -124,6 +124,9 @@ func updatesOf(fields []read.Field) (updates []*alteration) {
 	for _, f := range fields {
 		if f.Value != "" && (len(updates) == 0 || updates[len(updates)-1].to <= f.From) {
 			a := &alteration{from: f.From, to: f.To}
+			if f.From < f.To {
+				a.Order = math.MinInt // Whatever lies at its end belongs behind it.
+			}
 			a.Inserted.Text = story.OneLine.Replace(f.Value) // A file's label may hold anything.
 			updates = append(updates, a)
 		}

@@ -4,6 +4,11 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"sync"
+
+	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 )
 
 // placeComments anchors the remarks that are new, or whose own anchors went with a deleted paragraph or a rejected insertion,
@@ -16,6 +21,7 @@ func (w *weave) placeComments(events []event, remarks []*remark) []event {
 		}
 	}
 	agreed := w.agreed.Sheet
+	covers := sync.OnceValue(w.coversOfInsertions)
 	for _, r := range remarks {
 		from, to := r.thread.From, r.thread.To
 		if to > 0 && (to > from || to == agreed.Len()) && agreed.Text(to-1, to) == "\n" {
@@ -25,6 +31,10 @@ func (w *weave) placeComments(events []event, remarks []*remark) []event {
 		for _, kind := range r.reanchored {
 			e := event{at: w.behind(to - 1), rank: rankCommentEnd, piece: pieceOf(r.anchorItem(kind))}
 			switch end := w.endOfNewWords(e.at, from == to); {
+			case r.thread.Extra == inReply && from == to && end == e.at && covers()[r.thread.Cover].To > 0: // We have moved the insertion that it is on.
+				if e.at = covers()[r.thread.Cover].To; kind == commentStart {
+					e.at, e.rank = covers()[r.thread.Cover].From, rankCommentStart
+				}
 			case r.thread.Extra == inReply && end > e.at && kind != commentStart:
 				e.at = end
 			case r.thread.Extra == inReply && end > e.at && from == to:
@@ -38,6 +48,26 @@ func (w *weave) placeComments(events []event, remarks []*remark) []event {
 	}
 	slices.SortStableFunc(events, func(a, b event) int { return cmp.Or(a.at-b.at, a.rank-b.rank) })
 	return events
+}
+
+// coversOfInsertions gives the pending words that each range has, but for a last \n.
+func (w *weave) coversOfInsertions() map[sheet.ID]review.Range {
+	covers := map[sheet.ID]review.Range{}
+	for span := range w.Spans(0, w.Len()) {
+		if w.trackingOf(span.Look).inserted == nil {
+			continue
+		}
+		for id := range vocab.RangesIn(span.Look) {
+			words, isBegun := covers[id]
+			if !isBegun {
+				words.From = span.From
+			}
+			if words.To = span.To - oneIf(w.Text(span.To-1, span.To) == "\n"); words.From < words.To {
+				covers[id] = words
+			}
+		}
+	}
+	return covers
 }
 
 // endOfNewWords passes the pending insertion at an offset, but for its last \n, if that replaces the words before it or is all that a comment is on.

@@ -73,7 +73,7 @@ func TestTheDealsThatOnceBrokeALawKeepThemAll(t *testing.T) {
 		"a note begins with a space":                     {5939},
 		"changes of one date touch":                      {4753, 5864},
 		"a change follows the implied last end":          {102851, 110297, 116330},
-		"hidden words lie at the end, or before a table": {21140, 112883, 122906},
+		"hidden words lie at the end, or before a table": {21140, 112883, 122906, 310171},
 		"a note ends with a space":                       {106971, 106972, 107677, 113064, 115887, 122329, 201180},
 		"a change replaces words with the same":          {103264, 125743, 127048, 129574},
 		"our note lies in the second of two changes":     {128163},
@@ -85,6 +85,7 @@ func TestTheDealsThatOnceBrokeALawKeepThemAll(t *testing.T) {
 		"both sides add an empty cell":                   {202262},
 		"our change reaches out of a reference":          {218909},
 		"we move a clause past their new row":            {221034, 222466, 223794, 224193},
+		"a note follows a renumbered reference":          {300570},
 		"they take back our rows, or add a cell":         {2731, 2826, 3806},
 	} {
 		for _, seed := range seeds {

@@ -2,22 +2,15 @@ package docx
 
 import (
 	"fmt"
+	"regexp"
 	"testing"
 
 	"quillmesh.dev/quillmesh/internal/check/known"
 )
 
-func TestBugAPlainEditCannotAddAFirstRow(t *testing.T) {
-	known.Bug(t, "K10", "whether it is in the second column, or listed: got false")
-	o := open(t, fileOfCells("Rent|ten‖Tax|two"))
-	o.Patch(0, len("Fees\n"), 0, "Fee\nsix\n")
-	cells := o.paragraph("six").Cells
-	o.want("whether it is in the second column, or listed", len(cells) == 1 && cells[0].Column == 1 || o.isListed("table"), true)
-}
-
 func TestBugAFewRandomDealsBreakALaw(t *testing.T) {
-	known.Bug(t, "turn-edges-1", "was outdated|the list after the same file came back")
-	for _, seed := range []uint64{102859, 220315, 225864} {
+	known.Bug(t, "turn-edges-1", "was outdated|accepting all their suggestions has|the list after the same file came back")
+	for _, seed := range []uint64{102859, 220315, 225864, 300694, 303983, 305536, 309408, 311024} {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) { playDeal(t, seed, &tally{counts: map[string]int{}}) })
 	}
 }
@@ -25,4 +18,14 @@ func TestBugAFewRandomDealsBreakALaw(t *testing.T) {
 func TestBugATurnCannotShowTheirNewRowInATableThatWeMoved(t *testing.T) {
 	known.Bug(t, "displaced-1", "what goes out as rejected: got 1")
 	movedTableWithTheirRow(t).wantUndecidedThroughARound()
+}
+
+// LibreOffice keeps only the inner of two insertions, which this does without it.
+func TestBugRejectingOnlyOurMoveInLibreOfficeLeavesTheirInsertionTwice(t *testing.T) {
+	known.Bug(t, "turns-3", "rejecting ours and accepting theirs has")
+	n := exchange(t, bodyFile(para(plain("Fees are due."))+laterClauses), bodyFile(para(plain("Fees are not due."))+laterClauses))
+	n.moveClause("Fees are due.\n")
+	parts := partsOf(t, n.sendLawfully())
+	parts[mainPart] = regexp.MustCompile(`</?w:moveTo[^>]*>`).ReplaceAllString(parts[mainPart], "")
+	n.wantSame("rejecting ours and accepting theirs", resolved(t, zipOf(parts), them), resolved(t, n.theirs, everyone))
 }

@@ -57,3 +57,18 @@ func (r *receiver) needsDeletedColumn(h collate.Hunk) bool {
 	}
 	return false
 }
+
+// noticeShiftedRows lists each row whose cells they have moved to other columns, by changing the room before it.
+func (r *receiver) noticeShiftedRows() error {
+	isPassed := map[uint64]bool{}
+	for m := range matches(r.sent, r.wording, r.theirs) {
+		was, is := withoutWrappers(r.sent.lineOf(m.old).path), withoutWrappers(r.wording.lineOf(m.new).path)
+		if cell := len(is) - 1; m.old.key != "\n" && cell > 0 && len(was) == len(is) && !isPassed[is[cell-1].ID] {
+			isPassed[is[cell-1].ID] = true
+			if was[cell].Line != is[cell].Line && r.sent.doc.Definition(was[cell-1].Def)[grid.RowStart] != r.wording.doc.Definition(is[cell-1].Def)[grid.RowStart] {
+				r.suggestOutdated(nil, r.offsetOf(collate.Follow(r.ours, m.Old.From)), "", "", cannotTake("the column of “"+excerpt(r.sent.wordsIn(m.Old))+"”"))
+			}
+		}
+	}
+	return nil
+}

@@ -201,7 +201,7 @@ func (s *sending) keepOutOfCells(lines []line) {
 		for _, p := range l.pieces {
 			needed := map[int]ways{}
 			for k, stays := range all {
-				if stays(p.tracking) && p.isShown() && (!p.isUnseen || len(l.path) == 0) {
+				if stays(p.tracking) && p.isShown() && (!p.isUnseen || len(l.path) == 0 && p.tracking == tracking{}) {
 					needed[homes[k][i]] |= 1 << k
 				}
 			}

@@ -199,6 +199,11 @@ func TestARowThatStopsShortKeepsItsCellsInTheirColumns(t *testing.T) {
 	n = exchange(t, fileOfRows(head+short), fileOfRows(head+row("", para(plain("Rent")), para(plain("ten")), para(plain("twelve")))))
 	n.acceptLawfully(rand.New(rand.NewPCG(1, 1)))
 	n.want("the column of the old cell", open(t, n.export(true)).paragraph("ten").Cells[0].Column, 1)
+
+	for _, c := range [][2]string{{short, row("", para(plain("ten")), para(plain("Rent")), para())}, {row(`<w:gridBefore w:val="2"/>`, para(plain("ten"))), filled}} {
+		n = exchange(t, fileOfRows(head+c[0]), fileOfRows(head+c[1]))
+		n.want("whether a move to another column is listed", slices.Contains(n.changes(), "Counterparty (outdated): "+cannotTake("the column of “ten”")), true)
+	}
 }
 
 func TestTheirDeletionOfARowThatWeHaveWrittenInGoesOutUndecided(t *testing.T) {
@@ -273,5 +278,16 @@ func TestRejectingOurChangeOfRowsBringsTheirSpansBack(t *testing.T) {
 func TestARowThatIsLeftWithOnlyCellsThatTheyDeleteGoesWithThem(t *testing.T) {
 	for _, seed := range []uint64{155, 231} {
 		playFiveRounds(t, []byte(readFile(t, "testdata/powertools-deleted-cells.docx")), rand.New(rand.NewPCG(seed, 44)))
+	}
+}
+
+func TestLinesThatCouldBeANewFirstRowAreListed(t *testing.T) {
+	for lines, isListed := range map[string]bool{"Fee\nsix\n": true, "Fee\nsix\nDuty\n\n": true, "One clause\n": false, "a\nb\nc\n": false, "\nFee\nsix": false} {
+		o := open(t, fileOfCells("Rent|ten‖Tax|two"))
+		o.Patch(0, len("Fees\n")-oneIf(lines[0] == '\n'), 0, lines)
+		if o.want("whether "+lines+" is listed", o.isListed("table"), isListed); o.isListed("table") {
+			o.operate(operation.Operation{Op: "confirm", ID: o.Open(0).ToCheck()[0].ID})
+			o.want("what is left to check", len(o.listed()), 0)
+		}
 	}
 }

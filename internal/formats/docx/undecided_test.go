@@ -155,7 +155,7 @@ func TestTheirCommentGoesBackOnTheWordsThatItWasAbout(t *testing.T) {
 		"due.":       commentedFile(t, fees+term, objectedTo(plain("Net.")), 1),
 	} {
 		n := exchange(t, withNotes(partsOf(t, bodyFile(fees+term)), plain("Net.")), file)
-		anchored := regexp.MustCompile(`<w:commentRangeStart.*<w:commentRangeEnd[^>]*>`).FindString(partsOf(t, n.sendLawfully())[mainPart])
+		anchored := commentedWords.FindString(partsOf(t, n.sendLawfully())[mainPart])
 		n.want("the words that it is on", bareWords(anchored), words)
 	}
 }
@@ -211,3 +211,12 @@ func TestTheirNewAlignmentLeavesTheLevelThatWeSetSince(t *testing.T) {
 	n.receive(citingFile(t, "body", "", strings.Replace(termClause, "</w:numPr>", `</w:numPr><w:jc w:val="center"/>`, 1)))
 	n.want("the list", n.changes(), []string{"Counterparty: Changes the formatting: align center."})
 }
+
+func TestTheirCommentOnTheirInsertionFollowsAClauseThatWeMoved(t *testing.T) {
+	reply := commentedFile(t, para(plain("Fees are "), objectedTo(ins(2, plain("not "))), plain("due."))+laterClauses, "", 1)
+	n := exchange(t, bodyFile(para(plain("Fees are due."))+laterClauses), reply)
+	n.moveClause("Fees are due.\n")
+	n.want("the words that it is on", bareWords(commentedWords.FindString(partsOf(t, n.sendLawfully())[mainPart])), "not")
+}
+
+var commentedWords = regexp.MustCompile(`<w:commentRangeStart.*<w:commentRangeEnd[^>]*>`)

@@ -123,6 +123,37 @@ func (c *change) findHolders(r region) {
 	}
 }
 
+func (c *change) findPossibleRows() {
+	for _, r := range c.regions {
+		for i := range c.possibleFirstRows(r) {
+			c.new.lines[r.new.from+i].mayBeRow = true
+		}
+	}
+}
+
+// possibleFirstRows counts the lines that are added ahead of a table's first words, if they would just fill rows of its several columns.
+// They go into its first cell, but flat text does not say that this was meant.
+func (c *change) possibleFirstRows(r region) int {
+	if r.old.count() != 1 {
+		return 0
+	}
+	first, start := c.old.lines[r.old.from], c.old.start(r.old.from)
+	if first.heir <= r.new.from || !isInTable(first.mark) || isInTable(c.markAt(start-1)) {
+		return 0
+	}
+	cells := map[string]bool{}
+	for line := range c.base.Paragraphs(start, c.base.Len()) {
+		if !isInOne(grid.Row, first.mark, line.Mark) {
+			break
+		}
+		cells[pathOf(line.Mark)] = true
+	}
+	if added := first.heir - r.new.from; len(cells) > 1 && added%len(cells) == 0 {
+		return added
+	}
+	return 0
+}
+
 // markAt is that of the old line with an offset. There is none outside the text.
 func (c *change) markAt(offset int) sheet.Mark {
 	if offset < 0 || offset > c.base.Len() {

@@ -86,6 +86,8 @@ type line struct {
 	isRooted bool // it has words of its parent that no patch touched
 	model    int  // the old line that it is like, which is its parent if it has one
 	holder   int  // the old line in whose cell it lies
+
+	mayBeRow bool // see possibleFirstRows
 }
 
 func (s *side) tokensOf(line int) []token {

@@ -39,7 +39,7 @@ func (c *change) keepParagraphs(p *sheet.Plan) {
 			if mark = with(mark, vocab.DoubtKey, ""); mark != "" {
 				mark = p.Copy(mark)
 			}
-			if isInTable(mark) && !c.isSureOfCell(i) {
+			if isInTable(mark) && (!c.isSureOfCell(i) || l.mayBeRow) {
 				mark = with(mark, vocab.DoubtKey, p.Edit())
 			}
 		} else if mark.ID() != "" && !c.isSureOfHeir(l.parent) {

@@ -86,6 +86,7 @@ func follow(p *sheet.Plan, patches []text.Patch, looks []text.Look) {
 	c.findParents()
 	c.findTwins()
 	c.findHeirs()
+	c.findPossibleRows()
 	splice(p, patches, looks)
 	c.keepLooks(p)
 	c.keepParagraphs(p)
