@@ -111,6 +111,19 @@ test("settling a conflict with the original gives back its formatting, its link 
   await eventually(async () => assert.deepEqual([await doc.paragraphs(), await doc.toCheck(), await doc.conflicts()], [was, [], []]));
 });
 
+test("Compare shows a conflict's words as they have been retyped since its card was drawn", async (t) => {
+  const doc = await Doc.of(text, note);
+  const { version: base } = await doc.get<{ version: string }>("structure");
+  for (const [author, insert] of Object.entries({ Dee: "cost", Eve: "fee" }))
+    await doc.post("edits", { base, author, patches: [{ at: 19, delete: 5, insert }] });
+  const ada = await doc.openFor(t, "Ada");
+  await ada.page.getByRole("button", { name: "Compare" }).waitFor();
+  await doc.post("edits", { patches: [{ at: 19, delete: 7, insert: "rent" }] });
+  await ada.sees("the rent");
+  await ada.click("Compare");
+  assert.equal(await ada.page.getByLabel("The words to keep").inputValue(), "rent");
+});
+
 test("the card of suggested formatting quotes its words", async (t) => {
   const doc = await Doc.of(text, note);
   await doc.post("structure", { mode: "suggest", operations: [{ op: "format", from: 10, to: 24, set: { strike: true } }] });
@@ -142,6 +155,15 @@ test("a pasted figure that a length lowers is a subscript", async (t) => {
   await ada.paste({ "text/html": `<p>H<span style="vertical-align:-0.2em">2</span>O</p>`, "text/plain": "H2O" });
   await ada.saved();
   assert.deepEqual(await doc.formatted("script"), ["2"], "it was pasted plain");
+});
+
+test("pasted figures stay apart at the top of a line, behind a bracket, and out of a row that the copy lacks", async (t) => {
+  const doc = await Doc.of("\nEnd.", { op: "format", from: 1, to: 4, set: { bold: true } });
+  const ada = await doc.openFor(t, "Ada");
+  const raised = `10<span style="vertical-align:top">6</span> (1+r)<span style="position:relative;top:-0.5em">12</span>`;
+  await ada.paste({ "text/html": `<span>100</span><span>30</span> ${raised}`, "text/plain": "100\n30 106 (1+r)12" });
+  await ada.saved();
+  assert.deepEqual([await doc.text(), await doc.formatted("script")], ["100\v30 106 (1+r)12\nEnd.", ["6", "12"]]);
 });
 
 test("a fraction or a sign in a symbol font is not pasted as other characters", async (t) => {

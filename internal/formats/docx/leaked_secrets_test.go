@@ -80,8 +80,8 @@ func TestTheirHiddenWordsOutlastAnyNumberOfExportsAndImports(t *testing.T) {
 	}
 }
 
-func TestBugTheHiddenWordsOfAnUnmarkedFirmsCopyGoOutOnceItIsImported(t *testing.T) {
-	known.Bug(t, "firm-copy-1", `the default export of the imported copy has \["zq1qz"\]`)
+func TestUnfixableTheHiddenWordsOfAnUnmarkedFirmsCopyGoOutOnceItIsImported(t *testing.T) {
+	known.Limit(t, "firm-copy-1", `the default export of the imported copy has \["zq1qz"\]`)
 	const floor = "zq1qz"
 	n := &talks{opened: open(t, bodyFile(para(plain("The price is 100."))))}
 	n.replace("price", "price"+floor)
@@ -142,4 +142,10 @@ func TestOnlyTheCommentsOfAFileThatHasWhatWasSentGoOut(t *testing.T) {
 		n.want("those of the right file that are new", n.receive(commentedFile(t, para(plain("Acme owes 40. Net."))+law, "", 1)).Comments, 0)
 		n.want("those that then go out", len(open(t, n.send()).at(0).Comments), 1)
 	}
+}
+
+func TestTheCommentsOfAnUnmarkedReplyWithAnUntrackedChangeGoOut(t *testing.T) {
+	n := exchange(t, bodyFile(paragraphsOfLines("Acme owes 40.\nEnglish law governs.\nSigned.\n")),
+		commentedFile(t, para(objectedTo(plain("Acme owes 30.")))+paragraphsOfLines("English law governs.\nSigned.\n"), "", 1))
+	n.want("those that go out", len(open(t, n.send()).at(0).Comments), 1)
 }
