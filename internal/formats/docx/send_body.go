@@ -316,7 +316,7 @@ func (s *sending) trackFields(lines []line) {
 				open[top].markers = append(open[top].markers, p)
 			case p.kind == vocab.FieldEnd:
 				for _, marker := range append(open[top].markers, p) {
-					if open[top].hasOurs && !open[top].hasOther {
+					if open[top].hasOurs && !open[top].hasOther && marker.inserted != s.as && marker.movedBy() == nil {
 						marker.inserted = marker.inserted.within(s.as)
 					}
 				}

@@ -197,11 +197,11 @@ func (s *sending) keepOutOfCells(lines []line) {
 		if furthest == i && carried[i] == nil {
 			continue
 		}
-		theirs := s.firstTheirs(lines[i:])
+		theirs, hasWholeFields := s.firstTheirs(lines[i:]), l.hasWholeFields()
 		for _, p := range l.pieces {
 			needed := map[int]ways{}
 			for k, stays := range all {
-				if stays(p.tracking) && p.isShown() && (!p.isUnseen || len(l.path) == 0 && p.tracking == tracking{}) {
+				if stays(p.tracking) && (p.isShown() || hasWholeFields && p.marksField()) && (!p.isUnseen || len(l.path) == 0 && p.tracking == tracking{}) {
 					needed[homes[k][i]] |= 1 << k
 				}
 			}
@@ -221,6 +221,21 @@ func (s *sending) keepOutOfCells(lines []line) {
 		}
 		lines[i].pieces = carried[i]
 	}
+}
+
+func (p piece) marksField() bool {
+	return p.kind == vocab.FieldStart || p.kind == vocab.FieldCode || p.kind == vocab.FieldResult || p.kind == vocab.FieldEnd
+}
+
+// hasWholeFields is false if one reaches into another line.
+func (l *line) hasWholeFields() bool {
+	open := 0
+	for _, p := range l.pieces {
+		if open += oneIf(p.kind == vocab.FieldStart) - oneIf(p.kind == vocab.FieldEnd); open < 0 {
+			return false
+		}
+	}
+	return open == 0
 }
 
 // firstTheirs is the first change of theirs to the end of a line.

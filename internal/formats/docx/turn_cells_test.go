@@ -291,3 +291,25 @@ func TestLinesThatCouldBeANewFirstRowAreListed(t *testing.T) {
 		}
 	}
 }
+
+func TestAReferenceThatTheirDeletionOfARowCarriesAlongStaysOne(t *testing.T) {
+	first := dealFile(t)
+	parts := partsOf(t, first)
+	parts[mainPart] = strings.Replace(parts[mainPart], regexp.MustCompile(`<w:tr>.*?</w:tr>`).FindString(parts[mainPart]), "", 1)
+	n := exchange(t, first, zipOf(parts))
+	at, _ := n.find("Rent")
+	target, _ := n.find("Notices")
+	n.operate(operation.Operation{Op: "add_reference", From: at, To: at, At: target})
+	sent := n.sendLawfully()
+	for _, theirs := range []story.Verdict{story.Accepted, story.Rejected} {
+		other := counterpartyWith(t, sent, rand.New(rand.NewPCG(1, 1)))
+		other.decideAll(Counterparty, theirs)
+		other.decideAll(ourFirm, story.Accepted)
+		var numbers []string
+		o := open(t, other.file())
+		for _, f := range o.Open(0).Fields(0, o.Open(0).Sheet.Len()) {
+			numbers = append(numbers, o.Open(0).Sheet.Text(f.From, f.To))
+		}
+		n.want("the words of the fields", numbers, []string{"2", "3", "2", "the terms"})
+	}
+}
