@@ -1,4 +1,4 @@
-# K10: a plain edit guesses structure (open)
+# K10: a plain edit guesses structure
 
 **Found by** the project's own checks. The documents stated it as a limit.
 
@@ -6,7 +6,9 @@
 
 **Cause.** Flat text does not say which was meant.
 
-**Fix.** None was built. Two new clauses above the table and a new first row are the very same patch, so no rule can place both rightly. An operation says it exactly.
-Listing would hold up the clean export for every clause that is added above a table. It would also change the plan of a plain edit, which two builds must make alike while a retry can reach both.
+**Fix.** Two new paragraphs in the first cell and a new first row are the very same patch, so no rule can place both rightly. They go into the first cell as before.
+If they would just fill rows of a table with several columns, they are now listed as `in_cell`.
 
-**Test.** `TestBugAPlainEditCannotAddAFirstRow`.
+**Cost.** Such lines hold up a clean export until they are confirmed. An earlier build does not list those that it takes. No format changes.
+
+**Test.** `TestLinesThatCouldBeANewFirstRowAreListed`.

@@ -13,3 +13,5 @@
 **Cost.** The change must be decided before the move is sent.
 
 **Test.** `TestATurnSaysWhichUndecidedChangesItWouldReject`, `TestDecisionsOutlastFurtherFilesAndReverts`.
+
+**Since.** Such a turn now goes out, with the change undecided: see [displaced-1](displaced-1.md).

@@ -1,4 +1,4 @@
-# papers-4: rejecting our deleted row does not bring its span back (open)
+# papers-4: rejecting our deleted row does not bring its span back
 
 **Found by** a tester of the fix of [office-11](office-3.md).
 
@@ -6,6 +6,8 @@
 
 **Cause.** The next row now begins the span, and a turn tracks no change to a cell's properties.
 
-**Fix.** None was built. That cell needs a tracked change of its properties, and the struck one must keep its own.
+**Fix.** Each cell's place in a span is compared with the one in their wording. A struck cell keeps theirs, and any other that differs gets a tracked change of its properties.
 
-**Test.** `TestBugOurDeletedRowNoLongerBeginsItsSpanInATurn`.
+**Cost.** None. If they reject it, the span comes back here only as a notice.
+
+**Test.** `TestRejectingOurChangeOfRowsBringsTheirSpansBack`.
