@@ -119,9 +119,11 @@ func checkAMovedClause(t *testing.T, d reviewed) {
 	sent, reply := d.sendTurn("t1")
 	r.want(reply+"r1", edited(t, sent, "are due", "are never due"), 201)
 	d.editNewest("edits", "ann:3", `"patches":[{"at":0,"delete":14},{"at":64,"copy":{"version":"<now>","from":0,"to":14}}]`)
-	r.want("POST "+d.path+"/turns", `{"id":"t2"}`, 409, "unsettled", "add “never”")
-	r.want("POST "+d.path+"/suggestions/"+d.wantPending(t, "never ")[0]+"/reject", "", 200)
-	r.want("POST "+d.path+"/turns", `{"id":"t2"}`, 201)
+	id := d.wantPending(t, "never ")[0]
+	sent, reply = d.sendTurn("t2")
+	r.want(reply+"r2", edited(t, sent), 201, `"suggestions":0`)
+	r.want("POST "+d.path+"/suggestions/"+id+"/accept", "", 200)
+	r.want("GET "+d.path+"?fresh=true", "", 200, `England.\nFees are never due.`)
 }
 
 func checkATypedReferenceThatWasSent(t *testing.T, d reviewed) {
