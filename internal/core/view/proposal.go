@@ -103,6 +103,8 @@ func plan(r *request) (*Proposal, error) {
 		}
 		p.Override = true
 		round += era - round%era
+	} else if p.finishesOverride(r) {
+		p.Override = true
 	}
 
 	if p.Founding {
@@ -131,6 +133,16 @@ func plan(r *request) (*Proposal, error) {
 		p.Voters = Voters{p.Members, p.Ballot}
 	}
 	return p, nil
+}
+
+// finishesOverride reports whether the sites may pass the check only because they have promised an override, whose view never came.
+// That promise has changed their voters and registrations. This view gives up the same history, so it must say so.
+func (p *Proposal) finishesOverride(r *request) bool {
+	isUnfinished := p.Voters.Since.Round/era > r.newest().View.Round/era
+	if p.Members != mesh.Everyone {
+		return isUnfinished && p.Members == p.Voters.Sites
+	}
+	return isUnfinished && p.beginsTimeline()
 }
 
 // digest makes a proposal the same whoever makes it, so that two proposers do not duel:
