@@ -44,6 +44,33 @@ func (n *Node) awaited(shards []ShardStatus, layout *directory.Layout) (awaited 
 	return awaited
 }
 
+// silentWitnesses names the other silent nodes of the two sites that have retired the third in a shard that waits.
+func (n *Node) silentWitnesses(s *Status, layout *directory.Layout) (sentences []string) {
+	var pledged mesh.SiteSet
+	now := n.clock.Now()
+	for _, shard := range s.Shards {
+		if shard.Waiting == "" {
+			continue
+		}
+		if layout.Mine.Has(mesh.Shard(shard.Shard)) {
+			pledged |= n.directory.OwnStatus(mesh.Shard(shard.Shard)).State.Pledge
+		}
+		for site := range mesh.Everyone.All() {
+			if report, ok := layout.Hosts[site][shard.Shard].Report(mesh.Shard(shard.Shard), now); ok {
+				pledged |= report.State.Pledge
+			}
+		}
+	}
+	for _, c := range n.directory.Peers() {
+		isNamed := func(a AwaitedNode) bool { return a.Site+"/"+a.Node == c.ID }
+		if pledged.Has(c.Site) && !c.Up(now) && !slices.ContainsFunc(s.Awaited, isNamed) {
+			sentences = append(sentences, fmt.Sprintf("%s does not answer. While a site is retired, a shard moves or restarts only with the word of most of the other two sites' nodes. "+
+				"Start it again, or mend its links, before you consider an override.", c.ID))
+		}
+	}
+	return sentences
+}
+
 // failingNodes names the nodes that answer and do no work. They are told of only if some shard waits, or if this node is one.
 func (n *Node) failingNodes(shards []ShardStatus) (sentences []string) {
 	if stall := n.stall(); stall != "" {

@@ -8,6 +8,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/service"
 	"quillmesh.dev/quillmesh/internal/node/directory"
 	"quillmesh.dev/quillmesh/internal/node/liveness"
+	"quillmesh.dev/quillmesh/internal/node/rpc"
 )
 
 // A client that gets 503 sends its request again, and may be told that nothing was charged. The first copy must not be logged after that.
@@ -71,4 +72,18 @@ func (n *Runtime) underLease(ctx context.Context, ping directory.PingID) context
 func leaseIn(ctx context.Context) service.Lease {
 	lease, _ := ctx.Value(leaseKey{}).(service.Lease)
 	return lease
+}
+
+// passUnderLease is passTo for a request that may itself have been forwarded. The lease that it grants ends no later than its own.
+func (m Method[Q, A]) passUnderLease(ctx context.Context, n *Runtime, c *directory.Peer, s subject, question Q) (none A, _ error) {
+	if own, isLeased := leaseIn(ctx).(*rpc.Lease); isLeased {
+		until := own.Renew()
+		if time.Until(until) < leaseFor {
+			return none, service.ErrLeaseEnded
+		}
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, until)
+		defer cancel()
+	}
+	return m.passTo(ctx, n, c, s, question)
 }

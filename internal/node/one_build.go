@@ -42,7 +42,7 @@ func (m Method[Q, A]) atFirstBuild(ctx context.Context, n *Runtime, doc, id stri
 			break
 		}
 		_, _ = knewID()
-		o.answer, o.err = m.passTo(ctx, n, first, about(shard, doc), question)
+		o.answer, o.err = m.passUnderLease(ctx, n, first, about(shard, doc), question)
 		if isSettled = !Left(o.err) && !Interrupted(o.err) && !problem.Has(o.err, problem.Recovering); !isSettled {
 			o.twice = o.twice || !Left(o.err)
 			n.dropSilentFrom(shard)

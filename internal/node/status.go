@@ -130,6 +130,7 @@ func (n *Node) Status(ctx context.Context) Status {
 	s.Waiting = append(s.Waiting, n.describeDisplaced()...)
 	s.Waiting = append(s.Waiting, describeBadDisks(s.Shards)...)
 	s.Waiting = append(s.Waiting, describeGivenUp(s.Shards)...)
+	s.Waiting = append(s.Waiting, n.silentWitnesses(&s, layout)...)
 	for _, node := range s.Awaited {
 		s.Waiting = append(s.Waiting, node.String())
 	}

@@ -21,18 +21,6 @@ func TestBugARenamedRetryIsRefusedIfNeitherTheHistoryNorTheTextHasTheFormerName(
 	retryRenamedOnceExpired(t, object{"at": 0, "delete": 1})
 }
 
-func TestARetryUnderAnotherRealNameIsKnownThoughItsDocumentIsErased(t *testing.T) {
-	_, n, _ := start(t, lab.Config{Delays: &lab.Delays{}})
-	d := plainDoc(t, n, "pay.")
-	edit := object{"id": "ann:1", "author": "Ann Lee (ann)", "base": d.version(), "patches": []object{{"at": 0, "insert": "Do "}}}
-	want(t, n, "POST "+d.path+"/edits", toJSON(edit), "200")
-	want(t, n, "DELETE "+d.path, "", "204")
-	edit["author"] = "Ann Berg (ann)"
-	want(t, n, "POST "+d.path+"/edits", toJSON(edit), "200")
-	edit["id"] = "ann:2"
-	want(t, n, "POST "+d.path+"/edits", toJSON(edit), "404 no_such_document")
-}
-
 func retryRenamedOnceExpired(t *testing.T, patch object) {
 	_, n, _ := start(t, lab.Config{Delays: &lab.Delays{}, Flags: []string{"--history", "1s"}})
 	d := plainDoc(t, n, "pay.")

@@ -170,7 +170,8 @@ var (
 
 	errUncommitted = problem.New(problem.CutOff, "no second site has confirmed this yet, and it may still be applied: "+
 		"send the same request again, to any site")
-	errLeaseEnded = problem.New(problem.Behind, "this request took too long between two nodes: send it again, to any site")
+	// ErrLeaseEnded refuses a request whose Lease has.
+	ErrLeaseEnded = problem.New(problem.Behind, "this request took too long between two nodes: send it again, to any site")
 	errBehind     = problem.New(problem.Behind, "this site does not have that version yet: try again, or at another site")
 	errUnsure     = problem.New(problem.Behind, "this site cannot be sure that it is up to date: try again, or at another site")
 )
@@ -314,9 +315,9 @@ func (s *Service) try(c *call) {
 	var why *problem.Error
 	switch holds, mayBeRenewed := c.leaseHolds(); {
 	case !holds && mayBeRenewed:
-		why = errLeaseEnded
+		why = ErrLeaseEnded
 	case !holds:
-		s.refuse(c, errLeaseEnded)
+		s.refuse(c, ErrLeaseEnded)
 	case s.state.Docs.Listing() && !s.areCurrent(c.request.documents()):
 		why = s.awaitNews(c, errListing)
 	default:

@@ -67,7 +67,7 @@ type Directory struct {
 
 	amending sync.Mutex
 	layout   atomic.Pointer[Layout]
-	saved    atomic.Uint64 // the digest of the table on the disk
+	saved    atomic.Pointer[Layout]
 
 	mu           sync.Mutex // so that a pong's statuses and announcement are of one moment
 	statuses     *probe.Board

@@ -19,6 +19,7 @@ type Layout struct {
 
 	site   mesh.Site
 	digest uint64
+	claims int // counts the changes by which this process has taken shards for itself
 }
 
 func (d *Directory) newLayout(table *placement.Table) *Layout {
@@ -37,7 +38,9 @@ func (d *Directory) newLayout(table *placement.Table) *Layout {
 func (d *Directory) Layout() *Layout { return d.layout.Load() }
 
 // Amend changes the table, and reports whether that made a difference.
-func (d *Directory) Amend(change func(*placement.Table)) bool {
+func (d *Directory) Amend(change func(*placement.Table)) bool { return d.amend(change, true) }
+
+func (d *Directory) amend(change func(*placement.Table), isOwn bool) bool {
 	d.amending.Lock()
 	defer d.amending.Unlock()
 	before := d.Layout()
@@ -48,6 +51,9 @@ func (d *Directory) Amend(change func(*placement.Table)) bool {
 	}
 	after := d.newLayout(&table)
 	after.noteHandovers(before, d.env.Now())
+	if after.claims = before.claims; isOwn && after.Mine&^before.Mine != 0 {
+		after.claims++
+	}
 	d.layout.Store(after)
 	d.env.TableChanged()
 	return true

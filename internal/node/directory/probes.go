@@ -89,7 +89,7 @@ func (d *Directory) watching() placement.Set {
 
 func (d *Directory) ping(p *Peer, layout *Layout, want, waiting placement.Set) {
 	p.mu.Lock()
-	m := &pb.Probe{Ping: p.tracker.Ping(d.env.Now(), want, waiting).Proto(), Gossip: layout.gossipFor(p.digest)}
+	m := &pb.Probe{Ping: p.tracker.Ping(d.env.Now(), want, waiting).Proto(), Gossip: d.shown(layout).gossipFor(p.digest)}
 	p.mu.Unlock()
 	d.env.SendPing(p, pb.Encode(m))
 }
@@ -99,20 +99,24 @@ func (d *Directory) hearGossip(g gossip) {
 		return
 	}
 	working := d.working()
-	d.Amend(func(t *placement.Table) {
+	d.amend(func(t *placement.Table) {
 		before, mine := t.Claims[d.site], t.Hosted(d.site, d.Name())
 		t.Merge(g.table)
 		for shard := range (working & mine).Each() {
 			t.Defend(d.site, shard, before[shard])
 		}
-	})
+	}, false)
 }
 
 // working is the shards whose replicas here are active in a view in which another site has just been heard to be.
+// It leaves out those whose claims are yet to be renewed, since a rightful successor's may then be far higher too.
 func (d *Directory) working() (shards placement.Set) {
 	layout, now := d.Layout(), d.env.Now()
 	for shard := range layout.Mine.Each() {
 		own := d.OwnStatus(shard)
+		if layout.Table.Claims[d.site][shard].Turn < own.State.RestartedTogetherMS() {
+			continue
+		}
 		for site := range own.Members.Without(d.site).All() {
 			theirs, isCurrent := layout.Hosts[site][shard].Report(shard, now)
 			if isCurrent && own.Active && theirs.Active && theirs.View == own.View {
@@ -132,7 +136,7 @@ func (d *Directory) HearPing(p *Peer, message []byte) {
 	d.hearGossip(gossip)
 	heardWhole, layout := d.heardWhole(), d.Layout()
 	news := News{
-		Wall: d.env.Wall(), ClusterID: layout.Table.ClusterID, HadDisk: d.config.HadDisk, SavedTable: d.saved.Load(), HeardWhole: heardWhole,
+		Wall: d.env.Wall(), ClusterID: layout.Table.ClusterID, HadDisk: d.config.HadDisk, SavedTable: d.saved.Load().digest, HeardWhole: heardWhole,
 		URL: d.config.Self.URL, Build: d.config.Build, ReadsFormat: wire.NewestFormat, Flags: d.config.Flags,
 	}
 	d.mu.Lock()
@@ -145,7 +149,7 @@ func (d *Directory) HearPing(p *Peer, message []byte) {
 	if p.repeats(pong, d.env.Now()) {
 		return
 	}
-	d.env.SendPong(p, encodePong(pong, news, layout.gossipFor(gossip.digest)))
+	d.env.SendPong(p, encodePong(pong, news, d.shown(layout).gossipFor(gossip.digest)))
 }
 
 // A link counts as new for warmsIn, from a ping that ends a silence of coolsIn.

@@ -12,7 +12,16 @@ import (
 // A node that has restarted may be on an old disk, so it is informed only once it has heard all the others' tables.
 
 // NoteSaved says that a layout's table is on this node's disk.
-func (d *Directory) NoteSaved(l *Layout) { d.saved.Store(l.digest) }
+func (d *Directory) NoteSaved(l *Layout) { d.saved.Store(l) }
+
+// shown is the layout whose table the others are told. It has no claim of this node's own that a crash could make it forget:
+// the node might then host on under an older one, and take the forgotten claim for the same.
+func (d *Directory) shown(newest *Layout) *Layout {
+	if saved := d.saved.Load(); saved.claims < newest.claims {
+		return saved
+	}
+	return newest
+}
 
 // IsWitnessed reports whether enough nodes have saved the table in which this node hosts a shard beside an incarnation at another site.
 func (d *Directory) IsWitnessed(shard mesh.Shard, q view.Pairing) bool {
@@ -24,7 +33,7 @@ func (d *Directory) IsWitnessed(shard mesh.Shard, q view.Pairing) bool {
 	if hasNoRival, _ := d.count(q.Partner, true, func(p *Peer) bool { return p == host }); hasNoRival {
 		return true
 	}
-	bothHosts := host.hasSaved(layout.digest) && layout.Mine.Has(shard) && d.saved.Load() == layout.digest
+	bothHosts := host.hasSaved(layout.digest) && layout.Mine.Has(shard) && d.saved.Load().digest == layout.digest
 	return bothHosts && d.areEnough(q, isInformed, func(p *Peer) bool { return p.Up(now) && p.hasSaved(layout.digest) })
 }
 

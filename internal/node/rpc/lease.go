@@ -14,6 +14,8 @@ type Lease struct {
 	exchange *Exchange
 	call     incoming
 
+	renewal sync.Once
+
 	mu           sync.Mutex
 	until        time.Time
 	asked, final bool // for the renewal; it has come, or will not
@@ -38,9 +40,15 @@ func (l *Lease) Holds() (holds, mayBeRenewed bool) {
 	defer l.mu.Unlock()
 	if holds = time.Now().Before(l.until); !holds && !l.asked {
 		l.asked = true
-		go l.renew()
+		go l.Renew()
 	}
 	return holds, !l.final
+}
+
+// Renew waits for the renewal, and returns the lease's end.
+func (l *Lease) Renew() time.Time {
+	l.renewal.Do(l.renew)
+	return l.until
 }
 
 // renew counts the time that is left from before it asked, so the lease ends here no later than at the sender.

@@ -48,8 +48,6 @@ func (o *Ops) retryUnderFormerName(ctx context.Context, edit Edit, refusal error
 		return err
 	})
 	switch {
-	case problem.Has(err, problem.NoSuchDocument): // It has been erased, and all its names with it.
-		return Ack{Version: edit.Base, Duplicate: true}, nil
 	case err != nil && !problem.IsRefusal(err):
 		return Ack{}, err
 	case hasExpired:

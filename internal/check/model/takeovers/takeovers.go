@@ -51,7 +51,7 @@ type node struct {
 	informed     bool  // it has heard every node since it started
 }
 
-// hasUnsavedClaim lasts for one sync. The model assumes that no node crashes just then, having told another of that claim.
+// hasUnsavedClaim lasts for one sync. A node tells nobody of its claim meanwhile, so no crash undoes one that was heard.
 // Otherwise three claims can split a shard: the node hosts on under its old claim, and then takes the forgotten one for the same.
 func (own *node) hasUnsavedClaim(n int) bool {
 	return own.table.host(n%2) == n && own.table[n%2] != own.saved[n%2]
