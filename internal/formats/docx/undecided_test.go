@@ -59,7 +59,9 @@ func TestTheirChangesGoOutUndecidedInAClauseThatWeMoved(t *testing.T) {
 			n.moveClause("Fees are due.\n")
 			return n
 		}
-		moved().wantUndecidedThroughARound()
+		n := moved()
+		n.wantUndecidedThroughARound()
+		n.wantSame("rejecting everything", resolved(t, n.sent, nobody), resolved(t, reply, everyone))
 		for _, verdict := range []story.Verdict{story.Accepted, story.Rejected} {
 			n := moved()
 			other := counterpartyWith(t, n.send(), rand.New(rand.NewPCG(1, 1)))
@@ -147,6 +149,9 @@ func TestTheirCommentGoesBackOnTheWordsThatItWasAbout(t *testing.T) {
 	for words, file := range map[string][]byte{
 		"Audit.":     commentedFile(t, fees+para(objectedTo(plain("Audit.")))+term, plain("Net."), 1),
 		"TermLength": commentedFile(t, fees+para(del(2, plain("Term")), objectedTo(ins(2, plain("Length"))), plain(".")), plain("Net."), 1),
+		"Term":       commentedFile(t, fees+para(objectedTo(del(2, plain("Term"))), plain(".")), plain("Net."), 1),
+		"TermSpan":   commentedFile(t, fees+para(objectedTo(del(2, plain("Term"))), ins(2, plain("Span")), plain(".")), plain("Net."), 1),
+		"Term.":      commentedFile(t, fees+para(objectedTo(plain("Term")+del(2, plain(".")))), plain("Net."), 1),
 		"due.":       commentedFile(t, fees+term, objectedTo(plain("Net.")), 1),
 	} {
 		n := exchange(t, withNotes(partsOf(t, bodyFile(fees+term)), plain("Net.")), file)
