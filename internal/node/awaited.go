@@ -65,7 +65,7 @@ func (n *Node) silentWitnesses(s *Status, layout *directory.Layout) (sentences [
 		isNamed := func(a AwaitedNode) bool { return a.Site+"/"+a.Node == c.ID }
 		if pledged.Has(c.Site) && !c.Up(now) && !slices.ContainsFunc(s.Awaited, isNamed) {
 			sentences = append(sentences, fmt.Sprintf("%s does not answer. While a site is retired, a shard moves or restarts only with the word of most of the other two sites' nodes. "+
-				"Start it again, or mend its links, before you consider an override.", c.ID))
+				"Start all the silent ones, or mend their links, before you consider an override: one that has restarted counts only once it has heard them all.", c.ID))
 		}
 	}
 	return sentences

@@ -78,7 +78,7 @@ type Totals struct {
 	BySite [mesh.Sites]int64 // Spent, by the site that took the edit.
 
 	Owed        int64 // The part of Held that is debts, which will be charged to this day.
-	Overrun     int64 // What this day's model calls cost beyond their charges. It is in no ledger.
+	Overrun     int64 // What this day's model calls cost beyond their charges. It is listed apart from the ledger.
 	Unrecovered int64 // The overruns of all days, less what has been withheld to make up for them.
 }
 

@@ -129,3 +129,25 @@ func TestBugExactClonesOfTwoMachinesFormASecondCluster(t *testing.T) {
 		t.Error("a second cluster has formed")
 	}
 }
+
+// B has kept running and has voted for everything, so no history can have been wound back.
+func TestBugATakeoverAsARetiredSiteRebootsBeginsATimeline(t *testing.T) {
+	known.Bug(t, "ledger-6", "a timeline has begun")
+	k := founded(t)
+	k.sites[c].paused = true
+	k.run(2 * time.Second)
+	k.sites[a].Retire()
+	k.run(5 * time.Second)
+	before := k.sites[b].Current().Timeline
+	k.restart(a)
+	k.restart(c)
+	r := k.sites[b].request(mesh.Everyone)
+	r.states[a], r.states[c] = k.sites[a].Shown(), k.sites[c].Shown()
+	p, err := plan(r)
+	if err != nil || r.states[b].Voters.Sites.Has(c) {
+		t.Fatalf("the case is not staged: %v", err)
+	}
+	if next := (&Promises{Proposal: p}).next(k.sites[b].Current(), mesh.Vector{}); next.Timeline != before {
+		t.Error("a timeline has begun")
+	}
+}

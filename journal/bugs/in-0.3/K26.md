@@ -8,5 +8,7 @@ A site is retired once it has lost 15 s more than it has worked. The other two t
 ## Why it was left
 Not to retire it would move the wait: a survivor that reboots would then need the limper. `TestHalfAliveSiteIsNoWorseThanDead` demands that it does not. No change was tried, nor for the clock that refuses a seal.
 
+No design has both. Let A be cut off, while B and the limper C commit an edit. B then reboots on an old disk, and meets A alone. To both, that is the same as a plain reboot of B. So either B and C may not go on without A, or A and B may not go on without C. Retiring chooses between them.
+
 ## Test
 `TestBugASiteThatHasOnlyLimpedCannotStandInForALostOne`, in the simulator. It was not shown on real processes.

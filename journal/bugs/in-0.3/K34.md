@@ -9,7 +9,8 @@ Two contents under one ID delay the shard's other documents. A crash loop pauses
 A view change settles the race, and closes all three logs meanwhile.
 
 ## Fix
-No fix was tried.
+No fix was built. A vote covers a prefix of each log, so no site can vote for what lies behind a rival until that is settled, and settling takes the view change's round trips. To spare the other documents needs votes with holes, and so another commit rule and format.
+They are delayed, and go on acknowledging, which is what promise 11 asks.
 
 ## Test
 `TestBugOneClientsReusedIDsPauseTheOtherDocumentsOfItsShard` is marked as expected to fail.

@@ -1,16 +1,20 @@
-# K42: an overrun is in no ledger (open)
+# K42: an overrun was in no ledger
 
 ## How it showed
-The documents gave it as a limit. Its name in the known issues is `overrun-1`. It was shown on the pool's own code only.
+The documents gave it as a limit (`overrun-1`).
 
 ## Cause
-What a day cannot cover is added to its `overrun`, with no row.
+What a day could not cover was added to its `overrun`, with no record of the call.
 
-## Why it is open
-By the contract, the ledger adds up to `spent`, which never passes the limit. So no row of it can have an overrun's tokens. A list of its own needs a new kind of archived record, and so a new format. That was not tried.
+## Fix
+The report is archived like a payment, for as long as the ledger. `GET /v1/pool/overruns` lists them, and they add up to `overrun`. Those that 0.3 applied are one row with no call.
 
-We weighed dropping the excess after a restore, since a debt that the day cannot cover must have been lowered by a report that is lost. But the excess may also come from a hold whose release was lost, and two shards may each shrink a debt by all of it.
-Real spending would then go unrecorded, where it is now withheld from the next day. So that was not built.
+No existing answer can carry them. By the contract the ledger has each edit once and adds up to `spent`, which never passes the limit, and the spend report adds up the ledger. A parameter would be ignored by a node of 0.3, which would then give the charges as overruns.
+
+A call whose report a restore has lost still counts in full, as the contract says of an unknown outcome. To drop its excess could hide real spending, since that may also come from a hold whose release was lost.
+
+## Cost
+A record for each overrun, and one call. No format: 0.3 reads the record and ignores it.
 
 ## Tests
-`TestBugACallWhoseReportWasLostBecomesAnOverrun`.
+`TestAnOverrunIsListedForAsLongAsItsLedgerAndIsNoCharge`, and the overrun in `TestModelCalls`. The marked test demanded no overrun at all after a restore, and has gone.

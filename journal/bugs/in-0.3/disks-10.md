@@ -41,6 +41,7 @@ Each case has a twin in which the sites must go on, and which is the same in all
 
 To prevent the first, either every power cut at two sites needs an operator, or two sites cannot work without the third. An independent check agreed with that for clones of whole volumes, and with the rows on an override and on 0.3.
 It found two cases to be choices. A copy of the files at the same path has another inode, and two such copies are two bad disks, for which a wait is allowed. So is a wait after all three sites have been copied. We let both go on, as 0.3 does.
+They stay choices: the contract lets a node start on a copy of its disk with no operator, and a test demands that of two.
 More facts, such as a network card's address, would catch more clones, but none catches all, and those change in an ordinary restart of a container.
 The old pair is fenced as soon as either reaches c. Edits that only it acknowledged are then on its disks alone.
 

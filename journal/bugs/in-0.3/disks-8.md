@@ -17,6 +17,10 @@ A host that cannot reach its neighbour goes on after 0.7 s, or never stalled at 
 Its reads say how stale they are. A client that moves between nodes and names a version is not affected.
 In the marked test the neighbour's link is reset, so it passes the edit on at once, and the host has been silent for only about 100 ms. To rule that out, the neighbour would have to outwait a lease whenever a host dies, and a host that is cut off would have to refuse reads.
 
+No fix can close that. To a host that hears nobody, a neighbour that serves through another site is the same as a dead one at a site that is cut off, and promise 6 has it serve reads then. To the neighbour, that host is the same as a dead one, and promise 6 has it go on.
+The contract binds a plain read only to what its own node has acknowledged, and defines `stale` by a bound of one second, which holds.
+A lease could make such a read say `stale`. Every host's reads would then wait for another site whenever any neighbour was 100 ms late. That was not built.
+
 ## Cost
 One round trip within the site after a stall. If a neighbour has just fallen silent too, reads wait up to 1.4 s. A site that is cut off just after such a stall refuses reads of the shards that were passed on, and not only of those documents.
 One new call, which an earlier build refuses.

@@ -18,6 +18,7 @@ During an upgrade those requests take one more round trip at upgraded sites, and
 ## Tests
 `TestOnlyOneBuildOfAViewWorksOutAnEditsPatches`.
 
-## What is left (rivals-4)
-The fix made an upgraded node answer 503 when the node of 0.3 that it had passed a request to stopped: 5 to 10 times in one upgrade on long links. It now sends the request again, and that left 2 in 3,043 requests.
-We believe that those were applied and their answers lost, so that the node cannot tell whether its client sent a duplicate. A retry succeeds. No test shows it.
+## rivals-4
+A tester found that the fix made an upgraded node answer 503 when the node of 0.3 that it had passed a request to stopped. It now sends the request again.
+If the first copy was applied and its answer lost, the second says `duplicate`, and that was still refused. So the node first asks its own replica whether it knows the ID. That is what `duplicate` means, and the answer goes by it.
+It costs one turn of the loop, only during an upgrade. The same test has a build that loses its answers.

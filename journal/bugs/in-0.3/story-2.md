@@ -14,5 +14,7 @@ A change or a resolution of a comment first has any silent member dropped, which
 ## Cost
 They wait up to 2 s more as a site falls silent. One that was logged under 0.7 s before is still a race, which either may win.
 
+That race is between two requests that are both unanswered, since no node gives one up so soon. A lease does not help, as the entry is logged already. To close it, every such change would have to hear from the third site, or drop it.
+
 ## Tests
 `TestARewordingThatWasGivenUpAtACutOffSiteUndoesNoLaterOne`.

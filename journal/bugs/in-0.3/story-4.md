@@ -9,7 +9,7 @@ Its host was paused, and made the hold as it woke.
 The fix of [record-1](record-1.md) covered only edits.
 
 ## Fix
-It covers reservations too.
+The lease covers reservations too.
 
 ## Cost
 As for record-1.

@@ -8,7 +8,8 @@ The stand-in promised a view, which the other two installed and it did not. Its 
 
 ## Fix
 A stand-in is no lost disk if a voter that has kept running has installed a view that lists it, and it is still the registered disk. That view began with all that the site had helped to commit, and the site has not voted since, so that voter has every commit.
-The rule was argued and simulated, and not modelled: the model has no stand-ins.
+The model now has stand-ins. The rule holds in 10 million states and 200,000 walks, with two sites on disks that are known to be bad. To excuse a stand-in once it is only registered loses an entry.
+With seals left on other machines the walks find a loss, but that is an old disk which nothing marks, beside a lost one.
 
 ## What is left
 If the third site has restarted without its seal too, they still wait.
