@@ -83,7 +83,7 @@ func (c *call) streamLedger(overruns bool) error {
 	}
 	c.beginFile(string(ledgerMedia))
 	out := &patientWriter{w: c.w}
-	if err = c.writeLedger(tokens.LedgerQuery{At: day, Overruns: overruns}, out); err != nil && !out.extended.IsZero() {
+	if err = c.writeLedger(tokens.LedgerQuery{At: day, Overruns: overruns, BeginBy: c.req.FirstDue()}, out); err != nil && !out.extended.IsZero() {
 		breakOff("the ledger", err)
 	}
 	return err

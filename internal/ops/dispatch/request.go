@@ -34,9 +34,14 @@ var errOnlyReads = errors.New("a request that may only read asked for a change")
 
 // Due is the deadline of an operation that begins now.
 func (r *Request) Due() time.Time {
-	if r.Streaming {
-		return time.Now().Add(AnswerWithin)
+	if first := r.FirstDue(); !r.Streaming {
+		return first
 	}
+	return time.Now().Add(AnswerWithin)
+}
+
+// FirstDue is the deadline of the request's first operation.
+func (r *Request) FirstDue() time.Time {
 	r.began.Do(func() { r.due = time.Now().Add(AnswerWithin) })
 	return r.due
 }

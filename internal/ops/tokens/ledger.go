@@ -43,6 +43,7 @@ var (
 type LedgerQuery struct {
 	At       time.Time // in that day; zero for today
 	Overruns bool      // in their place, what model calls cost beyond them
+	BeginBy  time.Time // if it is set, the deadline for opening it, and for the first rows from another node
 	Visit    func(Charge) error
 }
 
@@ -57,7 +58,12 @@ func (o *Ops) Charges(ctx context.Context, q LedgerQuery) error {
 	if q.Overruns {
 		method = methodOverruns
 	}
-	parts := node.Everywhere(ctx, o.node, method, func(shards placement.Set) dayOf { return dayOf{shards, day} })
+	beginning, cancel := ctx, func() {}
+	if !q.BeginBy.IsZero() {
+		beginning, cancel = context.WithDeadline(ctx, q.BeginBy)
+	}
+	defer cancel()
+	parts := node.Everywhere(beginning, o.node, method, func(shards placement.Set) dayOf { return dayOf{shards, day} })
 	defer func() {
 		for _, p := range parts {
 			if p.Err == nil {
@@ -72,7 +78,14 @@ func (o *Ops) Charges(ctx context.Context, q LedgerQuery) error {
 	}
 	// The nodes take turns, so that no ledger is left unread for long.
 	for open := parts; len(open) > 0; open = open[1:] {
-		page, err := methodCharges.At(ctx, o.node, open[0].Node, turn{Ledger: open[0].Answer})
+		within := ctx
+		if open[0].Node != nil {
+			within = beginning
+		}
+		page, err := methodCharges.At(within, o.node, open[0].Node, turn{Ledger: open[0].Answer})
+		if len(page) > 0 {
+			beginning = ctx
+		}
 		for i := 0; i < len(page) && err == nil; i++ {
 			err = q.Visit(page[i])
 		}
