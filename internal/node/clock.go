@@ -20,7 +20,7 @@ type clock struct {
 	offset  time.Duration // of the wall clock, for tests of skew
 	gate    *pool.Gate
 
-	replacedAt, arrivingAt, arrivingBytes, sendingSince [mesh.Sites]atomic.Int64 // as in a health.Link
+	replacedAt, arrivingAt, arrivingBytes, sendingSince, answersFrom [mesh.Sites]atomic.Int64 // as in a health.Link
 }
 
 func (c *clock) Now() mesh.Instant { return instantsStart.Add(time.Since(c.started)) }
@@ -36,6 +36,7 @@ func (c *clock) Clock() replica.Clock {
 	for site := range links {
 		links[site] = health.Link{
 			ReplacedAt: mesh.Instant(c.replacedAt[site].Load()), ArrivingAt: mesh.Instant(c.arrivingAt[site].Load()),
+			AnswersFrom:   mesh.Instant(c.answersFrom[site].Load()),
 			ArrivingBytes: int(c.arrivingBytes[site].Load()), SendingSince: mesh.Instant(c.sendingSince[site].Load()),
 		}
 	}
@@ -44,6 +45,13 @@ func (c *clock) Clock() replica.Clock {
 	reading := replica.ReadClock(c.gate, now, wall)
 	reading.Links = links
 	return reading
+}
+
+// noteLengthened takes the round trip of a node's own link, when its relay is lost.
+func (n *Node) noteLengthened(to string, roundTrip time.Duration) {
+	if c := n.directory.Find(to); c != nil {
+		n.clock.answersFrom[c.Site].Store(int64(n.clock.Now().Add(roundTrip)))
+	}
 }
 
 // noteArriving takes a piece of a large message of so many bytes.

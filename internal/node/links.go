@@ -56,6 +56,7 @@ func (n *Node) connect(listener net.Listener) (err error) {
 		Changed:     n.linkChanged,
 		Rerouted:    func(name string) { n.stamp(&n.clock.replacedAt, name) },
 		Arriving:    n.noteArriving,
+		Lengthened:  n.noteLengthened,
 		Displaced:   func() (peer.Topic, []byte) { return topicDisplaced, n.directory.ForDisplaced() },
 		Undelivered: n.noteUndelivered,
 		// This bounds what a slow link pins. A site that keeps up never has so much on its way.

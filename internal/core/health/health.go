@@ -120,7 +120,7 @@ func (d *Detector) Grade(s mesh.Site) Grade {
 	quiet := d.now.Since(site.answered)
 	slowDisk := !site.savingSince.IsZero() && d.now.Since(site.savingSince) >= d.silence/slowDiskShare
 	switch {
-	case quiet >= d.silence || d.ended.Has(s) || d.ignored.Has(s):
+	case quiet >= d.silence && !d.awaitsLongerRoute(s) || d.ended.Has(s) || d.ignored.Has(s):
 		return Down
 	case quiet >= d.silence/overdueShare || site.roundTrip >= d.silence/roundTripShare || slowDisk:
 		return Slow
@@ -129,16 +129,17 @@ func (d *Detector) Grade(s mesh.Site) Grade {
 }
 
 func (d *Detector) regrade() {
-	d.heard, d.up = 0, 0
+	var heard, up mesh.SiteSet
 	for s := range mesh.Everyone.All() {
 		grade := d.Grade(s)
 		if grade != Down {
-			d.heard = d.heard.With(s)
+			heard = heard.With(s)
 		}
 		if grade == Up {
-			d.up = d.up.With(s)
+			up = up.With(s)
 		}
 	}
+	d.heard, d.up = heard, up
 }
 
 // Heard is the sites that are not Down.

@@ -155,6 +155,10 @@ func (l *link) setRoute(route *conn, now time.Duration) {
 	defer l.mu.Unlock()
 	if route != nil && route != l.route {
 		l.mesh.config.Rerouted(l.name)
+		leavesRelay := l.route != nil && l.route.link != l && route.link == l && l.policy.Direct()
+		if tell := l.mesh.config.Lengthened; tell != nil && leavesRelay && route.RoundTrip() >= routes.LaggingFrom {
+			tell(l.name, route.RoundTrip())
+		}
 	}
 	l.route, l.ownControlConn = route, l.controlConn()
 	for len(l.waiting) > 0 && (route != nil || now-l.waiting[0].since > maxWait) {

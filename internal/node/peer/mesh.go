@@ -53,6 +53,8 @@ type Config struct {
 	Rerouted func(name string)
 	// Arriving, if set, hears of each piece of a large message from a node, with the whole message's size. Both must be quick, and must not call the Mesh.
 	Arriving func(name string, bytes int)
+	// Lengthened, if set, hears that messages to a node have left a relay for its own link, which lags. It must be as quick.
+	Lengthened func(name string, roundTrip time.Duration)
 	// Undelivered, if set, hears on each tick how long the oldest large message to each node, of those for edits and votes, has been on its way. It must be quick.
 	Undelivered func(ages map[string]time.Duration)
 	// Displaced, if set, makes a message for a process that is not listened to, because a later one has its name. It must be quick.
