@@ -35,3 +35,7 @@ After 2,000,000 such edits, a clause's page had not come in 100 s. `TestBugAnInd
 By our estimate a node with under 1 GB has no memory to spare for the jobs at Peak, which ends likewise. And an upgrade from 0.2 makes every site's index afresh.
 
 Two ways are untried: to admit edits no faster than they are indexed, and to hold back purging for the index. The first costs the flood's rate, and the second memory.
+
+## No wait for spare time
+An index with a whole job to do now runs at once, where it rested as long as it had worked, and took turns with every other document. So a flood can cost a whole core for each such document. This was not timed on real processes.
+`TestAnIndexKeepsUpWithAFloodWithoutAnySpareTime` is the former marked test. The mark is now on one whose jobs get no core, since nothing yet holds a flood back for them.

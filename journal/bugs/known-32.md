@@ -20,6 +20,10 @@ The manifest is forgotten when the new text arrives, when a later version has be
 
 `seekEarlier`, which makes the text from before a gap for an override, would not do. After a second snapshot that text can be older than one which was served, it is replayed from the first edit, and its memory is not counted.
 
+## Why the other two cases have no fix
+In the second, the site has never had the text, and is cut off before its line could have carried it. It could answer only by being unready for longer than promise 6 allows, and would then refuse the read as well.
+In the fourth, a process cannot tell its own disk from an old copy without a seal, and so cannot know that the text has what it acknowledged. With a seal it could, if the old manifests were on the disk. That was not built.
+
 ## Cost
 The old manifests may take half of the share for records, which is about 6,000 small documents at 256 MB. Those beyond it still get 503.
 So do the texts of a shard that saved more entries between a snapshot's arrival and its install.

@@ -12,7 +12,7 @@ A link between sites that has lagged for a second goes by the third site, if nei
 Such a link's edits cross the third site's line too.
 
 ## What is left
-Staleness as packet loss begins was not worked on, and has no test: it needs the kernel's TCP.
+Staleness as packet loss begins is open. Repetition begins after the third loss, and leaves out what already waits on the control connection. `TestBugMessagesWaitBehindALinksFirstLosses` shows that with a stalled connection. The fix also caused [lines-3](lines-3.md).
 
 ## Test
 `TestALinkThatLagsIsRoutedRoundWhileThatIsQuicker`.

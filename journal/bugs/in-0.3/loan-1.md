@@ -9,10 +9,10 @@ A healed site gave a borrowed text, and was cut off again before it had its own 
 Only a plain read can use the loan, and the site's own text would be a step back. In loan-2, the read's patience began anew after the wait for the loan.
 
 ## Fix
-loan-1 is open. For loan-2, that wait now counts.
+Borrowed versions are now kept apart from those that were shown. They bind only plain reads, which the contract forbids to go back, and quotations that an edit will use. Anything else may have the earlier text, marked stale, as in 0.3. For loan-2, that wait now counts.
 
 ## Cost
-None.
+A stale search, list or watch can be older than a plain read before it. Each names its version.
 
 ## Tests
-None of ours. The tester's script shows each.
+`TestAHealedSiteHasTheTextBeforeItsCopyAndKeepsItIfItIsCutOffAgain` and `TestTheWaitForALoanCountsAgainstAReadsPatience`.

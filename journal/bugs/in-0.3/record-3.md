@@ -37,3 +37,8 @@ On a busy link whose round trip is over 0.7 s, fresh reads through it wait up to
 ## Tests
 `TestAJammedLineIsEmptiedAndEachChunkIsSentAgainAtMostOnce`, `TestAPayloadIsTakenFromAReplyThatWasGivenUp`, `TestLongPongsAreSpacedOutOnlyWhileTheyAreNotGettingThrough`, `TestAPasteDoesNotFloodALineOfUnknownWidth`,
 `TestAPasteFillsAnyLineAndFloodsNone`, `TestAPushThatIsOnItsWayAnswersARequestForIt` and `TestAPongDoesNotRepeatStatesThatHaveNotChanged`. The rule on losses needs the kernel's queue, and has none.
+
+## The first paste on a wide line
+Release 0.3 sent 7 MB at once on a line that it had not measured, and its test demanded that. No build can do so and also spare a narrow line, since the two look the same until the first answer.
+So the least cost is one round trip, and we had paid up to three. The wait of the first flight's last chunk now gives the line's rate.
+`TestLargeMessageIsSpreadOverBulkConnections` presets nothing, and demands that all has left after that one round trip. It does so on the longest link, with answers that it times itself. A shorter link's first flight is smaller, so it takes more of its shorter trips.
