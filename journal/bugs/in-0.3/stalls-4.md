@@ -25,7 +25,14 @@ To pass the reads on would have been simpler, but gives 503 on a link that flaps
 One compressed text more on the line, and up to three eighths of the memory for answers. If the site is cut off again before the copy ends, that document's watches, searches and lists get 503, since its earlier text would be a step back.
 
 ## What is left
-The site's own copy is no quicker, and after a cut its edits and watches wait for it. Day's 201 documents, TLS and real TCP were not run again.
+The site's own copy is no quicker, and after a cut its edits and watches wait for it. Day's 201 documents and real TCP were not run again.
+
+With TLS it was slower. The site was 3,670,000 edits behind, with 25 MB/s into it, on eight quiet cores with edits paused. The edits were made in three minutes and followed by some four at 2,000 a second. They were random replacements, and not Peak's mix. We did not trace why the times differ so.
+
+| seconds until | a plain read | a watch | an edit, sent after that read | its own copy |
+| --- | --- | --- | --- | --- |
+| after a heal, one run | 2.3 | **15.5** | **15.7** | **15.9** |
+| after a start on its old disk, three runs | 2.4, 1.8, 1.6 | 1.2 each | 2.7, 2.0, 1.9 | **14.7**, 8.8, 5.1 |
 
 ## Tests
 `TestAHealedSiteHasTheTextBeforeItsCopyAndKeepsItIfItIsCutOffAgain`. `TestBugAReturningSiteCopiesOldVersionsBeforeItShowsTheText` shows what is left.
