@@ -43,9 +43,19 @@ func TestAClauseThatAFieldNumbersByItsHeadingsHasALabel(t *testing.T) {
 	}
 }
 
-func TestBugAClauseThatAFieldNumbersByAListHasALabel(t *testing.T) {
+func TestAClauseThatAFieldNumbersByAListHasALabel(t *testing.T) {
+	for list, wanted := range map[string]string{"LegalDefault": "1. 2. 2.1. 2.2. 7.", "NumberDefault": "1) 2) a) b) 7)", "OutlineDefault": "I. II. A. B. VII."} {
+		body := ""
+		for _, switches := range []string{"", "", `\l 2`, `\l 2`, `\s 7`} {
+			body += para(`<w:fldSimple w:instr="LISTNUM `+list+" "+switches+`"/>`, plain("Fees"))
+		}
+		o := open(t, bodyFile(body))
+		o.want("the labels by "+list, o.allLabels()[:5], strings.Fields(wanted))
+	}
+}
+
+func TestBugAFieldThatCountsWithTheParagraphsListGivesNoLabel(t *testing.T) {
 	known.Bug(t, "outside-3", "the second label")
-	number := `<w:fldSimple w:instr="LISTNUM LegalDefault"/>`
-	o := open(t, bodyFile(para(number, plain("Fees"))+para(number, plain("Law"))))
-	o.want("the second label", o.paragraph("Law").Label, "2.")
+	o := open(t, fileInFormat(t, "decimal", para(numbered, plain("Fees"))+para(`<w:fldSimple w:instr="LISTNUM \l 1"/>`, plain("Law"))))
+	o.want("the second label", o.paragraph("Law").Label, "2")
 }

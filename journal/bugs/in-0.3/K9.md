@@ -7,4 +7,5 @@
 - **Cost:** The labels of such a document change with the upgrade, so its table of contents may be listed to check once.
 - **Test:** `TestLabelsAreInTheScriptThatWordUses`.
 - **Later:** ten more formats, of which Thai letters and the traditional legal ideographs were compared with LibreOffice.
-- **Still open:** Hindi letters, and numbers that are spelled out in Thai, Hindi, Vietnamese and legal Korean or Japanese. `TestBugALabelInARareScriptIsDecimal` shows two.
+- **Then:** the first Hindi letters, and numbers that are spelled out in Thai, Hindi, Vietnamese and legal Korean or Japanese (`TestLabelsAreSpelledOutInTheirLanguage`). Those are from a model's knowledge of the languages, and were compared with neither Word nor LibreOffice.
+- **Still open:** numbers past 99 or an alphabet's end, and in Hindi past 20. `TestBugAHighLabelInAnotherScriptIsDecimal` shows one.

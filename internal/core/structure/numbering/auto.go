@@ -8,16 +8,17 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/structure/property"
 )
 
-// IsAutoNumber is true of the code of a field that numbers its paragraph by the headings. A file does not hold its result.
+// IsAutoNumber is true of the code of a field that numbers its paragraph by the headings, or by a list of its own. A file does not hold its result.
 func IsAutoNumber(code string) bool {
 	verb := VerbOf(code)
-	return verb == "AUTONUM" || verb == "AUTONUMLGL" || verb == "AUTONUMOUT"
+	return verb == "AUTONUM" || verb == "AUTONUMLGL" || verb == "AUTONUMOUT" || fieldListOf(code) != ""
 }
 
 // AutoNumbers counts such fields, which it must be given in order. The zero value is ready.
 type AutoNumbers struct {
 	numbers [property.MaxLevels + 1]int
 	heading int // the outline level of the last that had one
+	lists   map[string]*listNumbers
 }
 
 var (
@@ -28,7 +29,15 @@ var (
 )
 
 // Next is given the outline level of the field's paragraph, or 0. Each level starts again below a heading, and other text counts one level below the last.
-func (a *AutoNumbers) Next(code string, outline int) string {
+// It is also told how many such fields that paragraph has had.
+func (a *AutoNumbers) Next(code string, outline, before int) string {
+	if name := fieldListOf(code); name != "" {
+		if a.lists == nil {
+			a.lists = map[string]*listNumbers{}
+		}
+		a.lists[name] = cmp.Or(a.lists[name], new(listNumbers))
+		return a.lists[name].next(code, before)
+	}
 	level := a.heading
 	if outline > 0 {
 		a.heading = min(outline, property.MaxLevels)

@@ -20,12 +20,13 @@ var (
 		"decimalEnclosedCircle": "①②③④⑤⑥⑦⑧⑨⑩⑪⑫⑬⑭⑮⑯⑰⑱⑲⑳", "decimalEnclosedCircleChinese": "①②③④⑤⑥⑦⑧⑨⑩", "decimalEnclosedParen": "⑴⑵⑶⑷⑸⑹⑺⑻⑼⑽⑾⑿⒀⒁⒂⒃⒄⒅⒆⒇",
 		"decimalEnclosedFullstop": "⒈⒉⒊⒋⒌⒍⒎⒏⒐⒑⒒⒓⒔⒕⒖⒗⒘⒙⒚⒛", "chicago": "*†‡§", "ideographEnclosedCircle": "㈠㈡㈢㈣㈤㈥㈦㈧㈨㈩",
 		"thaiLetters": "กขคงจฉชซฌญฎฏฐฑฒณดตถทธนบปผฝพฟภมยรลวศษสหฬอฮ", "arabicAbjad": "أبجدهوزحطيكلمنسعفصقرشتثخذضظغ",
+		"hindiVowels": "कखगघङचछजझञटठडढणतथदधन", "hindiConsonants": "अआइईउऊऋ", // Word has these two names the wrong way round.
 		"aiueo": "ｱｲｳｴｵｶｷｸｹｺｻｼｽｾｿﾀﾁﾂﾃﾄﾅﾆﾇﾈﾉﾊﾋﾌﾍﾎﾏﾐﾑﾒﾓﾔﾕﾖﾗﾘﾙﾚﾛﾜ", "iroha": "ｲﾛﾊﾆﾎﾍﾄﾁﾘﾇﾙｦﾜｶﾖﾀﾚｿﾂﾈﾅﾗﾑｳ",
 	}
 	// counted have the words for 1 to 10, of which 21 is "two ten one".
 	counted = map[string]string{
 		"chineseCounting": ideographs, "chineseCountingThousand": ideographs, "taiwaneseCounting": ideographs, "taiwaneseCountingThousand": ideographs, "japaneseCounting": ideographs,
-		"koreanCounting": "일이삼사오육칠팔구십", "ideographLegalTraditional": "壹貳參肆伍陸柒捌玖拾", "chineseLegalSimplified": "壹贰叁肆伍陆柒捌玖拾",
+		"japaneseLegal": "壱弐参四伍六七八九拾", "koreanCounting": "일이삼사오육칠팔구십", "ideographLegalTraditional": "壹貳參肆伍陸柒捌玖拾", "chineseLegalSimplified": "壹贰叁肆伍陆柒捌玖拾",
 	}
 )
 
@@ -44,6 +45,8 @@ func inScript(n int, format string) string {
 		return strings.Map(func(figure rune) rune { return []rune(figures[format])[figure-'0'] }, strconv.Itoa(n))
 	case n >= 100:
 		return ""
+	case spelled[format] != nil:
+		return spelled[format](n/10, n%10)
 	case words != "" && (n < 10 || n < 20 && !strings.Contains(format, "Legal")): // Those write "one ten", so that nobody can put another figure before it.
 		return nth(words, n/10*10) + nth(words, n%10)
 	case words != "":

@@ -37,10 +37,15 @@ func (d *Document) autoNumber(index int) string {
 	slices.SortFunc(fields, func(a, b sheet.Object) int { return cmp.Or(a.At-b.At, a.Order-b.Order) })
 	var counts numbering.AutoNumbers
 	d.autoNumbers = map[int]string{}
+	inParagraph := map[int]int{}
 	for _, f := range fields {
 		i := d.IndexAt(f.At)
 		outline, _ := strconv.Atoi(d.Effective(d.paragraphs[i].Props(), "outline"))
-		d.autoNumbers[i] = cmp.Or(d.autoNumbers[i], counts.Next(vocab.CodeOf(d.Sheet.Content(f.ID)), outline))
+		code := vocab.CodeOf(d.Sheet.Content(f.ID))
+		label := counts.Next(code, outline, inParagraph[i])
+		if inParagraph[i]++; f.At == d.paragraphs[i].From || numbering.VerbOf(code) != "LISTNUM" { // That also numbers the items within a sentence.
+			d.autoNumbers[i] = cmp.Or(d.autoNumbers[i], label)
+		}
 	}
 	return d.autoNumbers[index]
 }
