@@ -8,7 +8,6 @@ import (
 	"strings"
 	"testing"
 
-	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/structure/operation"
 	"quillmesh.dev/quillmesh/internal/core/structure/property"
@@ -205,7 +204,10 @@ func (o opened) replaceAs(author, old, new string, shift int) {
 // signed gives the passages by people, as a read with security on does.
 func (o opened) signed(from, to int) (signed string) {
 	f, version := o.Docs[0].Freeze(), o.Docs[0].Version()
-	for _, p := range stored.MarkAccepted(f, version, f.Passages(version, from, to), fromFile) {
+	file, _ := ImportedFile(o.Open(0).Sheet)
+	imported, err := Read(o.Context(), file, unlimited)
+	o.want("the error", err, nil)
+	for _, p := range stored.MarkAccepted(f, version, f.Passages(version, from, to), fromFile, imported.Insertions().Have) {
 		if p.Author.Name != "author0" {
 			signed += fmt.Sprintf("%s(%s)", p.Author.Name, o.Text(0)[p.From:p.To])
 		}
@@ -249,8 +251,7 @@ func TestWordsThatWereAcceptedInFormat8KeepTheMarkUnderOtherFormatting(t *testin
 	o.want("the passages", o.signed(0, len(o.Text(0))), "alice [Word](not )")
 }
 
-func TestBugTheMiddleOfAnInsertionThatWasAcceptedInFormat8HasNoMarkOnceBothEndsAreGone(t *testing.T) {
-	known.Bug(t, "known-8", "the passages")
+func TestTheMiddleOfAnInsertionThatWasAcceptedInFormat8HasTheMarkOnceBothEndsAreGone(t *testing.T) {
 	o := openOldImport(t)
 	o.acceptInFormat8()
 	o.replaceAs("bob", "not ", "", 3)

@@ -2,6 +2,8 @@
 package docs
 
 import (
+	lru "github.com/hashicorp/golang-lru"
+
 	"quillmesh.dev/quillmesh/internal/formats/clause"
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/ops/heavy"
@@ -19,10 +21,12 @@ type Ops struct {
 	loans              loans
 	searches           clause.Memo
 	searchers          turns.Turnstile
+	insertions         *lru.Cache // see importedInsertions
 }
 
 func New(n *node.Runtime, work *heavy.Work, t *tokens.Ops) *Ops {
 	o := &Ops{node: n, work: work, tokens: t, searches: clause.NewMemo(), searchers: turns.NewTurnstile(), loans: loans{read: methodRead}}
+	o.insertions, _ = lru.New(rememberedImports) // It fails only for a size of 0.
 	n.Attach(o)
 	return o
 }

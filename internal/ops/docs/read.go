@@ -5,9 +5,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/replica"
-	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/service"
-	"quillmesh.dev/quillmesh/internal/core/structure/stored"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node"
@@ -110,11 +108,11 @@ func (o *Ops) render(ctx context.Context, a loop.Answer, from, to int, read Read
 		if read.Passages {
 			t.Passages = view.Text.Passages(view.At, from, to)
 		}
-		if read.Passages && read.MarkNames {
-			t.Passages = stored.MarkAccepted(view.Text, view.At, t.Passages, review.FromFile)
-		}
 		return t.Pieces()
 	})
+	if err == nil && read.Passages && read.MarkNames {
+		t.Passages, err = o.markAccepted(ctx, read.Doc, view, t.Passages)
+	}
 	return t, err
 }
 

@@ -272,7 +272,7 @@ func ChangesStructure(c text.Change) bool {
 }
 
 // MarkAccepted ends the author's name with a mark, in those of a version's passages that a tracked insertion of format 8 wrote.
-func MarkAccepted(f *text.Frozen, at mesh.Vector, passages []text.Passage, mark string) []text.Passage {
+func MarkAccepted(f *text.Frozen, at mesh.Vector, passages []text.Passage, mark string, fileInserts func(name, words string) bool) []text.Passage {
 	_, _, isConverted := format11.MarkOf(sheet.At(f, at))
-	return pins.MarkAccepted(f, at, passages, mark, isConverted)
+	return pins.MarkAccepted(f, at, passages, mark, isConverted, fileInserts)
 }

@@ -11,7 +11,8 @@ import (
 
 // MarkAccepted ends the author's name with a mark, in those of a version's passages that a tracked insertion of format 8 wrote.
 // The text has only a name for each character. So words that were written within such an insertion, under the very same name, get the mark too.
-func MarkAccepted(f *text.Frozen, version mesh.Vector, passages []text.Passage, mark string, isConverted bool) (marked []text.Passage) {
+// If an insertion has lost both its ends, only the imported file can say whose it was. So fileInserts is asked whether a name has one there with some words.
+func MarkAccepted(f *text.Frozen, version mesh.Vector, passages []text.Passage, mark string, isConverted bool, fileInserts func(name, words string) bool) (marked []text.Passage) {
 	t := At(f, version)
 	if !isConverted && !mayHaveAcceptedOfFormat8(t) {
 		return passages
@@ -23,8 +24,8 @@ func MarkAccepted(f *text.Frozen, version mesh.Vector, passages []text.Passage, 
 		if len(passages) == 0 || passages[0].From >= in.to {
 			continue
 		}
-		author := f.Passages(version, in.witness, in.witness+1)[0].Author
-		for len(passages) > 0 && passages[0].From < in.to && !strings.HasSuffix(author.Name, mark) {
+		author, found := in.author(f, version, fileInserts)
+		for found && len(passages) > 0 && passages[0].From < in.to && !strings.HasSuffix(author.Name, mark) {
 			p := passages[0]
 			if p.Author == author && p.From < in.from {
 				p.To = in.from
@@ -47,8 +48,20 @@ func MarkAccepted(f *text.Frozen, version mesh.Vector, passages []text.Passage, 
 // An accepted is where the words of a file's tracked insertion are, with any that have since been written among them.
 type accepted struct {
 	from, to int
-	witness  int           // the offset of a character that is surely the insertion's own
+	witness  int           // the offset of a character that is surely the insertion's own, or -1
 	pins     [3]text.PinID // by which it is found
+}
+
+func (in accepted) author(f *text.Frozen, version mesh.Vector, fileInserts func(name, words string) bool) (_ text.Author, found bool) {
+	if in.witness >= 0 {
+		return f.Passages(version, in.witness, in.witness+1)[0].Author, true
+	}
+	for _, p := range f.Passages(version, in.from, in.to) {
+		if !p.Author.Agent && fileInserts(p.Author.Name, f.Text(version, p.From, p.To)) {
+			return p.Author, true
+		}
+	}
+	return text.Author{}, false
 }
 
 // ForMarkAccepted has the pins that a conversion must leave, since MarkAccepted has nothing else to go by.
@@ -69,7 +82,7 @@ func mayHaveAcceptedOfFormat8(t Text) bool {
 	return hasPins(t, 0, 0, kindPack) && !hasPins(t, 0, t.Len(), kindInserted)
 }
 
-// acceptedOfFormat8 finds the insertions of such an import by the layers of their formatting. It misses one that has lost both its first and its last character.
+// acceptedOfFormat8 finds the insertions of such an import by the layers of their formatting.
 func acceptedOfFormat8(t Text) (all []accepted) {
 	type ends struct {
 		first, last text.PlacedPin // its first boundary's own pin, and the last one's pin that stays with the character before
@@ -104,6 +117,8 @@ func acceptedOfFormat8(t Text) (all []accepted) {
 			all = append(all, accepted{from, to, to - 1, ids})
 		case !e.first.Dead && e.first.Side == text.Right:
 			all = append(all, accepted{from, to, from, ids})
+		default:
+			all = append(all, accepted{from, to, -1, ids})
 		}
 	}
 	slices.SortFunc(all, func(a, b accepted) int { return cmp.Or(a.from-b.from, a.to-b.to, a.witness-b.witness) })
