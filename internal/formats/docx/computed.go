@@ -21,7 +21,7 @@ import (
 var (
 	figuresInField = regexp.MustCompile(`\p{Nd}+`)
 	wordsInField   = regexp.MustCompile(`[\pL\pM]+`)
-	timeOfDay      = regexp.MustCompile(`\b[012]?\d(:[0-5]\d){1,2}\b(\pZ*[AaPp][Mm]\b)?`)
+	timeOfDay      = regexp.MustCompile(`\b[012]?\d(:[0-5]\d){1,2}\b(\pZ*[AaPp]\.?\pZ?[Mm]\b)?`)
 )
 
 // haveOneForm reports whether two dates have as many numbers, and as many words. Languages differ in their order.
@@ -44,7 +44,12 @@ func (v *view) fieldAround(s collate.Span) string {
 // isOfADayOfSaving reports whether the date that was sent has become that of a day between the turn and the reply, in any time zone.
 func (r *receiver) isOfADayOfSaving(sent, date string) bool {
 	first, last := time.UnixMilli(r.SentMS).UTC().AddDate(0, 0, -2), time.UnixMilli(r.UnixMS).UTC().AddDate(0, 0, 1)
-	isEnglish := slices.ContainsFunc(wordsInField.FindAllString(sent+" "+date, -1), isEnglishName)
+	date = timeOfDay.ReplaceAllString(date, "")
+	words := wordsInField.FindAllString(timeOfDay.ReplaceAllString(sent, ""), -1)
+	isForeign := func(word string) bool {
+		return !isEnglishName(word) && len(word) > len("th") && !strings.Contains(date, word)
+	} // German has April too.
+	isEnglish := slices.ContainsFunc(words, isEnglishName) && !slices.ContainsFunc(words, isForeign)
 	date = wordsInField.ReplaceAllStringFunc(date, func(word string) string {
 		if !isEnglishName(word) && slices.Contains(wordsInField.FindAllString(sent, -1), word) { // It belongs to the form, as "day of" does.
 			return " "
@@ -61,7 +66,8 @@ func (r *receiver) isOfADayOfSaving(sent, date string) bool {
 
 // isNameOf is true of a short form too.
 func isNameOf(word string, monthOrDay fmt.Stringer) bool {
-	return len(word) >= len("Jan") && strings.HasPrefix(strings.ToLower(monthOrDay.String()), strings.ToLower(word))
+	name := strings.ToLower(monthOrDay.String())
+	return (len(word) == len(name) || len(word) == len("Jan") || len(word) == len("Sept")) && strings.HasPrefix(name, strings.ToLower(word))
 }
 
 func isEnglishName(word string) bool {
@@ -75,7 +81,6 @@ func isEnglishName(word string) bool {
 
 // isDateOf lets each of a day, its month and its year account for only one number or name.
 func isDateOf(day time.Time, date string, isEnglish bool) bool {
-	date = timeOfDay.ReplaceAllString(date, "")
 	unused := []int{day.Day(), day.Year() % 100, int(day.Month())}
 	for _, word := range wordsInField.FindAllString(date, -1) {
 		if isNameOf(word, day.Month()) {

@@ -116,7 +116,8 @@ func TestASumInAPageAndALockedDateAreSuggested(t *testing.T) {
 }
 
 func TestADateOfTheDayOfSavingIsNoChangeInAnyLanguage(t *testing.T) {
-	for _, c := range [][3]string{{`DATE \@ "MMMM"`, "maggio", "giugno"}, {"DATE", "3/1/2020", "14.01.27"}, {"DATE", "1 marca 2020", "14 stycznia 2027"},
+	for _, c := range [][3]string{{`DATE \@ "MMMM"`, "maggio", "giugno"}, {"DATE", "3/1/2020", "14.01.27"}, {"DATE", "Freitag, 3. April 2020", "Donnerstag, 14. Januar 2027"}, {"DATE", "1 March 2020 9:30 a.m.", "14 January 2027 3:30 p.m."},
+		{"DATE", "1 marca 2020", "14 stycznia 2027"},
 		{"DATE", "Sunday, 1 day of March 2020, 9:30 AM", "Thursday, 14 day of January 2027, 1:05 PM"}, {"TIME", "9:30 AM", "11:59 PM"}} {
 		if listed := changesInField(t, field(c[0], plain(c[1])), c[1], c[2]); listed != "" {
 			t.Errorf("%q lists %q", c, listed)

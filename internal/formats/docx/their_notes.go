@@ -110,13 +110,14 @@ func (t *translator) ourMarkOf(r *Reading, theirs [2]string) *piece {
 	return nil
 }
 
-// findMarks has those of the text, and then those that stand only within notes.
+// findMarks has those of the text, and then those within notes, by the words that were imported.
 func (t *translator) findMarks() {
 	t.marksByWords = map[[2]string][]*piece{}
-	isFound, wordsOf := map[[2]string]bool{}, map[[2]string]string{}
+	found, wordsOf := map[[2]string]*piece{}, map[[2]string]string{}
 	add := func(mark *piece, words string) {
-		if key := [2]string{mark.kind, strings.TrimSpace(words)}; !isFound[mark.noteName()] {
-			t.marksByWords[key], isFound[mark.noteName()] = append(t.marksByWords[key], mark), true
+		mark = cmp.Or(found[mark.noteName()], mark)
+		if key := [2]string{mark.kind, strings.TrimSpace(words)}; !slices.Contains(t.marksByWords[key], mark) {
+			t.marksByWords[key], found[mark.noteName()] = append(t.marksByWords[key], mark), mark
 		}
 	}
 	for _, l := range t.into.lines {

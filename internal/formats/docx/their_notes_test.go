@@ -6,7 +6,9 @@ import (
 	"strings"
 	"testing"
 
+	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/structure/operation"
 )
 
 func TestAMovedNoteKeepsTheMarkOfAnotherNote(t *testing.T) {
@@ -42,4 +44,19 @@ func TestTheirNewNoteKeepsTheNumbersOfItsList(t *testing.T) {
 		parts[mainPart] = strings.Replace(parts[mainPart], "<w:body>", "<w:body>"+para("<w:pPr>"+numbered+"</w:pPr>", plain("Probe.")), 1)
 		n.want("its label", open(t, zipOf(parts)).paragraph("Probe.").Label, "(iv)")
 	}
+}
+
+func TestAMovedNoteKeepsTheMarkOfANoteThatWeHaveReworded(t *testing.T) {
+	first := withNotes(partsOf(t, bodyFile(para(noted("Tax.", 2))+para(noted("Fees are due.", 1))+laterClauses)), noted("See", 2), plain("Net."))
+	n := &talks{opened: open(t, first), theirs: first}
+	n.moveClause("Fees are due.\n")
+	n.rewordNote("Gross.")
+	n.want("the notes that have the mark", strings.Count(partsOf(t, n.send())[footnotesPart], `<w:footnoteReference w:id="2"`), 2)
+}
+
+func TestBugANewNoteIsNumberedAfterThoseBelowIt(t *testing.T) {
+	known.Bug(t, "turns-2", "the ID of the first mark")
+	o := open(t, withNotes(partsOf(t, bodyFile(para(plain("Tax."))+para(noted("Fees.", 1)))), plain("Net.")))
+	o.operate(operation.Operation{Op: "add_note", At: len("Tax."), Text: "Ours."})
+	o.want("the ID of the first mark", regexp.MustCompile(`footnoteReference w:id="(\d+)`).FindStringSubmatch(partsOf(t, o.export(false))[mainPart])[1], "1")
 }

@@ -299,6 +299,7 @@ func TestAnotherEditorsChangeToATabOrABorderIsListed(t *testing.T) {
 		"a line that goes":            {ruled, table("", "", ""), 1},
 		"a line that comes":           {table("", "", ""), table("", line("left", "4"), ""), 1},
 		"a line that a cell cancels":  {ruled, table(line("insideH", "4"), `<w:bottom w:val="nil"/>`, ""), 1},
+		"a line across a cell":        {ruled, table(line("insideH", "4"), line("tl2br", "96"), ""), 1},
 		"a line that grows":           {ruled, table(line("insideH", "96"), "", ""), 1},
 		"a line that the cells state": {ruled, table("", line("bottom", "4"), line("top", "4")), 0},
 	} {

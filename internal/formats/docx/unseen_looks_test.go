@@ -67,3 +67,27 @@ func TestBugAPlainRewriteDropsFormattingThatIsOnItsWayFromAnotherSite(t *testing
 	o.Sync()
 	o.want("whether it is bold, or listed", o.Open(0).Sheet.LookAt(0).Get("bold") != "" || len(o.listed()) > 0, true)
 }
+
+func TestFormattingIsListedOnlyIfItsOwnWordsWereMoved(t *testing.T) {
+	for listed, formatted := range [][]string{{"Net"}, {"Fees", "Net"}} {
+		n := &talks{opened: open(t, bodyFile(paragraphsOfLines("Fees are due. Net.\nSigned.\n")))}
+		for _, word := range formatted {
+			from, to := n.find(word)
+			n.want("the error", n.Request(1, nil, operation.Operation{Op: "format", From: from, To: to, Set: property.Look{"bold": true}}), nil)
+		}
+		n.moveClause("Fees are due. ")
+		n.Sync()
+		n.want("the items", len(n.listed()), listed)
+	}
+}
+
+func TestBugAMoveOfARetypedLineOfPlainTextDropsFormattingUnlisted(t *testing.T) {
+	known.Bug(t, "turns-9", "the items: got 0")
+	n := &talks{opened: open(t, bodyFile(para()))}
+	n.sites = start(text.Edit{Patches: []text.Patch{{Insert: "Fees are due.\nSigned.\n"}}})
+	n.want("the error", n.Request(1, nil, operation.Operation{Op: "format", To: len("Fees"), Set: property.Look{"bold": true}}), nil)
+	n.replace("due", "paid")
+	n.moveClause("Fees are paid.\n")
+	n.Sync()
+	n.want("the items", len(n.listed()), 1)
+}

@@ -51,6 +51,9 @@ func (g grid) addEdges(table *facts) {
 			add("bottom", "insideH", i == len(g)-1)
 			add("left", "insideV", j == 0)
 			add("right", "insideV", j == len(row.cells)-1)
+			if line := cell.values["tcBorders tl2br"] + cell.values["tcBorders tr2bl"]; line != "" {
+				cell.values[edge+" across"] = line
+			}
 		}
 	}
 }

@@ -3,6 +3,8 @@ package api
 import (
 	"fmt"
 	"testing"
+
+	"quillmesh.dev/quillmesh/internal/check/known"
 )
 
 func TestATypedReferenceIsListedHoweverItWasWritten(t *testing.T) {
@@ -51,4 +53,38 @@ func TestATypedReferenceIsListedHoweverItWasWritten(t *testing.T) {
 			d.want("POST "+d.path+"/suggestions/bot:1/accept", "", 200)
 		})
 	}
+}
+
+func TestAReferenceThatWasCorrectedOrRightlyTypedIsNotListed(t *testing.T) {
+	t.Parallel()
+	r := startQuickSites(t).of(t)[0]
+	audit, correction := [2]string{"Term.", "Term.\nAudit."}, [2]string{"clause 2", "clause 3"}
+	for name, steps := range map[string][][2]string{"after": {audit, correction}, "ahead": {correction, audit}} {
+		for _, mode := range []string{"merge", "suggest"} {
+			d := noted{rig: r, path: "/v1/docs/" + name + mode}
+			now := d.send("/structure", "ann:1", d.want("PUT "+d.path, "", 201).version(),
+				`"patches":[{"at":0,"insert":"Due.\nTerm.\nCaps.\nSigned.\n"}],"operations":[{"op":"paragraph","from":5,"to":20,"set":{"list":"decimal"}}]`, 200)
+			now = d.send("/replace", "ann:2", now, `"old":"Due","new":"Due under clause 2"`, 200)
+			for i, step := range steps {
+				now = d.send("/replace", fmt.Sprint("bot:", i), now, fmt.Sprintf(`"mode":%q,"old":%q,"new":%q`, mode, step[0], step[1]), map[string]int{"merge": 200, "suggest": 202}[mode])
+			}
+			for i := 0; i < len(steps) && mode == "suggest"; i++ {
+				now = d.want(fmt.Sprintf("POST %s/suggestions/bot:%d/accept", d.path, i), "", 200).version()
+			}
+			now = d.send("/replace", "ann:3", now, `"old":"Signed","new":"Audited by clause 2"`, 200)
+			d.want("GET "+d.path+"/to-check?at="+now, "", 200, `"items":[]`)
+			now = d.send("/replace", "ann:4", now, `"old":"Term.","new":"Term.\nTax."`, 200)
+			d.want("GET "+d.path+"/to-check?at="+now, "", 200, `"text":"2"`, `"text":"3"`)
+		}
+	}
+}
+
+func TestBugASuggestionsReferenceToItsOwnNewClauseGoesOutOfDateUnlisted(t *testing.T) {
+	known.Bug(t, "turns-6", "want renumbered")
+	d := noted{rig: startQuickSites(t).of(t)[0], path: "/v1/docs/lease"}
+	base := d.send("/structure", "ann:1", d.want("PUT "+d.path, "", 201).version(),
+		`"patches":[{"at":0,"insert":"Due.\nTerm.\nCaps.\n"}],"operations":[{"op":"paragraph","from":5,"to":15,"set":{"list":"decimal"}}]`, 200)
+	d.send("/edits", "bot:1", base, `"mode":"suggest","patches":[{"at":3,"insert":" under clause 2"},{"at":11,"insert":"Audit.\n"}]`, 202)
+	d.send("/edits", "ann:2", base, `"patches":[{"at":5,"insert":"Tax.\n"}]`, 200)
+	d.want("GET "+d.path+"/to-check?at="+d.want("POST "+d.path+"/suggestions/bot:1/accept", "", 200).version(), "", 200, "renumbered")
 }

@@ -149,7 +149,7 @@ func (o *Ops) foresee(ctx context.Context, s *review.Suggestion, view *replica.R
 	}
 	plan := func(base *sheet.Sheet) {
 		if s.Mode == review.Suggest {
-			s.Meanings = read.Meanings(s.Plan(base, 1))
+			s.Meanings = read.Meanings(s.Plan(base, 1), !s.HasStructure())
 		} else if slices.ContainsFunc(s.Guards, func(g review.Guard) bool {
 			return len(base.Objects(g.From, g.To))+len(vocab.Ranges(base, g.From, g.To)) > 0
 		}) {

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"strings"
+	"unicode"
 	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/core/replica"
@@ -56,7 +58,7 @@ func (o *Ops) planCounter(ctx context.Context, c Counter, edit *docs.Edit) error
 			if patches, refusal = sparingScripts(p.Sheet, patch); refusal != nil {
 				return nil
 			}
-			rewrite.Apply(p, patches)
+			applyOnTheLine(p, patches)
 			body := text.Edit{Unpins: reviewed.Close([]*review.Suggestion{s})}
 			v.Emit(p, text.Editing, &body)
 			edit.SetPlanned(&body)
@@ -102,18 +104,34 @@ func sparingScripts(s *sheet.Sheet, whole text.Patch) (patches []text.Patch, _ e
 		}
 		return len(scripts) > 1
 	}
-	if !isMixed(whole) {
+	isRaised := func(at int) bool { return cmp.Or(s.LookAt(max(whole.At, at)).Get("script"), "none") != "none" }
+	hasFigures := func(words string) bool { return strings.ContainsFunc(words, unicode.IsNumber) }
+	if !isMixed(whole) || whole.Insert == "" {
 		return []text.Patch{whole}, nil
 	}
 	for _, c := range redline.CompareInSteps(s.Text(whole.At, whole.At+whole.Delete), whole.Insert, keepFormsSteps) {
 		patch := text.Patch{At: whole.At + c.At, Delete: utf8.RuneCountInString(c.Deleted), Insert: c.Inserted}
-		if isMixed(patch) || patch.Delete == 0 && cmp.Or(s.LookAt(max(whole.At, patch.At-1)).Get("script"), "none") != "none" {
+		isOtherWord := hasFigures(c.Deleted) && !hasFigures(c.Inserted) && !isRaised(patch.At) // as "thirty" is for "1st"
+		if isMixed(patch) && !isOtherWord || patch.Delete == 0 && isRaised(patch.At-1) && !strings.HasPrefix(patch.Insert, " ") {
 			return nil, problem.New(problem.OutOfRange, "their words have raised or lowered characters, and plain words cannot say which of ours are: "+
 				"accept their change and edit the text, or give just those characters as old")
 		}
 		patches = append(patches, patch)
 	}
 	return patches, nil
+}
+
+// applyOnTheLine is rewrite.Apply, but new words behind a raised or lowered character are neither.
+func applyOnTheLine(p *sheet.Plan, patches []text.Patch) {
+	rewrite.Apply(p, patches)
+	growth := 0
+	for _, patch := range patches {
+		at, length := patch.At+growth, utf8.RuneCountInString(patch.Insert)
+		if patch.Delete == 0 && p.LookAt(at).Get("script") != p.LookAt(at+length).Get("script") {
+			p.Paint(at, at+length, "script", "")
+		}
+		growth += length - patch.Delete
+	}
 }
 
 // keepFormsSteps bounds the comparison of a counter-proposal's old and new words, to some tens of milliseconds.

@@ -37,3 +37,22 @@ func TestACounterKeepsWhatIsRaisedOrIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestACounterToAnOrdinalNeedNotBeRefused(t *testing.T) {
+	for counter, raised := range map[string]string{"within thirty days": "", "by May 1st at noon": "st", "": ""} {
+		p := sheet.NewPlan(sheet.Empty(), "counter", 1)
+		p.Append(sheet.Words("by May 1", ""))
+		p.Append(sheet.Words("st", text.Look("").With("script", "super")))
+		patches, err := sparingScripts(p.Sheet, text.Patch{Delete: p.Len(), Insert: counter})
+		applyOnTheLine(p, patches)
+		got := ""
+		for span := range p.Spans(0, p.Len()) {
+			if span.Look.Get("script") != "" {
+				got += p.Text(span.From, span.To)
+			}
+		}
+		if err != nil || got != raised || p.Text(0, p.Len()) != counter {
+			t.Errorf("%q has %q raised, and the error %v", counter, got, err)
+		}
+	}
+}

@@ -31,7 +31,7 @@ const (
 	CellShade    = "shade"
 	CellMerged   = "merged" // "true" if it continues the cell above
 	CellID       = "cell"   // that of the one new cell which is in a span of rows as this says. Any other is only modelled on it
-	CellInColumn = "column"  // the Name of the one new cell that was suggested for a column which its table had
+	CellInColumn = "column" // the Name of the one new cell that was suggested for a column which its table had
 )
 
 // Container is one step of a paragraph's path.

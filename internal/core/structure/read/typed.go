@@ -139,9 +139,10 @@ func RecordNewCitations(p *sheet.Plan) {
 }
 
 // RecordTypedCitations does so for those that a plan's patches make, and reports whether it has changed the plan.
-// If that accepts a suggestion, they mean what Meanings gave when it was made.
-func RecordTypedCitations(p *sheet.Plan, meanings string) (hasRecorded bool) {
-	typed, meant := typedBy(p), map[string]string{}
+// If that accepts a suggestion, they mean what Meanings gave when it was made. Only a plain edit's words are surely no paste.
+func RecordTypedCitations(p *sheet.Plan, meanings string, isPlain bool) (hasRecorded bool) {
+	typed, replaced := typedBy(p)
+	meant := map[string]string{}
 	for line := range strings.Lines(meanings) {
 		number, meaning, _ := strings.Cut(strings.TrimSpace(line), " ")
 		meant[number] = meaning
@@ -154,21 +155,50 @@ func RecordTypedCitations(p *sheet.Plan, meanings string) (hasRecorded bool) {
 			}
 			p.SetValue(key, meaning)
 		}
-	}
-	c := unrecordedAmong(p.Sheet, typed)
-	for _, cited := range c.citations {
-		if _, clauses, _ := c.named(cited); len(clauses) > 0 {
-			c.record(p, importedKey(cited), cited)
+		if old, found := replaced[cited]; found {
+			noteCorrection(p, old, cited)
 			hasRecorded = true
 		}
+	}
+	c := unrecordedAmong(p.Sheet, typed, isPlain)
+	for _, cited := range c.citations {
+		key := importedKey(cited)
+		switch _, clauses, _ := c.named(cited); {
+		case len(clauses) == 0 || meant[cited.Number] != "":
+			continue
+		case p.Value(key) == "":
+			c.record(p, key, cited)
+		case p.Value(key) == c.presentMeaning(cited):
+			p.SetValue(correctedKey(cited), "")
+		default:
+			c.record(p, confirmedKey(cited, vocab.NameParagraph(p, cited.From)), cited)
+		}
+		hasRecorded = true
 	}
 	return hasRecorded
 }
 
+// correctedKey is set once a reference has been given another number, since the record of its old one may be out of date.
+func correctedKey(old numbering.Citation) string { return importedKey(old) + "-" }
+
+// formerKey has the IDs of the clauses that a paragraph's reference meant before it was given its number.
+func formerKey(c numbering.Citation, in sheet.ID) string { return confirmedKey(c, in) + "-" }
+
+// noteCorrection is for a number that is typed over another. That may be ahead of the renumbering which calls for it.
+func noteCorrection(p *sheet.Plan, old, now numbering.Citation) {
+	base := p.Base()
+	record := cmp.Or(base.Value(confirmedKey(old, base.ParagraphAt(old.From).ID())), witnessOf(base, old), base.Value(importedKey(old)))
+	if _, clauses, _ := strings.Cut(record, " "); clauses != "" {
+		p.SetValue(correctedKey(old), "1")
+		p.SetValue(formerKey(now, vocab.NameParagraph(p, now.From)), clauses)
+	}
+}
+
 // Meanings is for the plan of a suggestion, whose clauses may be renumbered while it waits. It has a line for each reference that has no record.
-func Meanings(p *sheet.Plan) string {
+func Meanings(p *sheet.Plan, isPlain bool) string {
 	var lines strings.Builder
-	c, base := unrecordedAmong(p.Sheet, typedBy(p)), sheet.NewPlan(p.Base(), "", 0)
+	typed, _ := typedBy(p)
+	c, base := unrecordedAmong(p.Sheet, typed, isPlain), sheet.NewPlan(p.Base(), "", 0)
 	isNew := func(id string) bool { return base.Uses(sheet.ID(id)) == 0 } // Its acceptance gives such a clause another ID.
 	for _, cited := range c.citations {
 		if meaning := c.presentMeaning(cited); meaning != "" && !slices.ContainsFunc(strings.Fields(meaning)[1:], isNew) {
@@ -178,11 +208,11 @@ func Meanings(p *sheet.Plan) string {
 	return lines.String()
 }
 
-// unrecordedAmong keeps one for each such number. An edit waits for this, so it counts the paragraphs only if there are any, and indexes only those that they can name.
-func unrecordedAmong(s *sheet.Sheet, typed []numbering.Citation) (c citing) {
+// unrecordedAmong may keep those too whose record may be out of date. An edit waits for this, so it counts the paragraphs only if there are any, and indexes only those that they can name.
+func unrecordedAmong(s *sheet.Sheet, typed []numbering.Citation, orCorrected bool) (c citing) {
 	numbers := map[string]bool{}
 	for _, cited := range typed {
-		if !numbers[cited.Number] && s.Value(importedKey(cited)) == "" && witnessOf(s, cited) == "" {
+		if (s.Value(importedKey(cited)) == "" || orCorrected && s.Value(correctedKey(cited)) != "") && witnessOf(s, cited) == "" {
 			c.citations, numbers[cited.Number] = append(c.citations, cited), true
 		}
 	}
@@ -193,8 +223,8 @@ func unrecordedAmong(s *sheet.Sheet, typed []numbering.Citation) (c citing) {
 	return c
 }
 
-// typedBy gives the typed references without a caption that the words around each patch have gained.
-func typedBy(p *sheet.Plan) (typed []numbering.Citation) {
+// typedBy gives the typed references without a caption that the words around each patch have gained, and those of the base whose places they take.
+func typedBy(p *sheet.Plan) (typed []numbering.Citation, replaced map[numbering.Citation]numbering.Citation) {
 	around := func(s *sheet.Sheet, from, to int) []numbering.Citation {
 		from = max(0, from-longestCaption)
 		all := numbering.Citations(s.Text(from, min(s.Len(), to+longestCaption)))
@@ -215,14 +245,27 @@ func typedBy(p *sheet.Plan) (typed []numbering.Citation) {
 		from, length := patch.At+growth, utf8.RuneCountInString(patch.Insert)
 		growth += length - patch.Delete
 		if now := around(p.Sheet, from, from+length); len(now) > 0 {
-			had := map[placed]bool{}
-			for _, cited := range around(p.Base(), patch.At, patch.At+patch.Delete) {
-				had[place(cited, patch.At, patch.Delete)] = true
+			had, has, before := map[placed]bool{}, map[placed]bool{}, around(p.Base(), patch.At, patch.At+patch.Delete)
+			for _, cited := range now {
+				has[place(cited, from, length)] = true
 			}
-			typed = append(typed, slices.DeleteFunc(now, func(cited numbering.Citation) bool { return had[place(cited, from, length)] })...)
+			lost := slices.DeleteFunc(before, func(cited numbering.Citation) bool {
+				was := place(cited, patch.At, patch.Delete)
+				had[was] = true
+				return has[was]
+			})
+			gained := slices.DeleteFunc(now, func(cited numbering.Citation) bool { return had[place(cited, from, length)] })
+			if typed = append(typed, gained...); len(gained) > 0 && replaced == nil {
+				replaced = map[numbering.Citation]numbering.Citation{}
+			}
+			for i := 0; i < len(gained) && len(gained) == len(lost); i++ {
+				if patch.Delete > 0 && gained[i].Number != lost[i].Number { // Otherwise it is still being typed.
+					replaced[gained[i]] = lost[i]
+				}
+			}
 		}
 	}
-	return typed
+	return typed, replaced
 }
 
 // presentMeaning is what a record of it would now say, or "" if it needs none or cannot have one.
@@ -320,6 +363,14 @@ func (c citing) meant(cited numbering.Citation) (number string, clauses []int, i
 			isWrong = true
 		case c.numberOf(i) != recorded[0]:
 			clauses, isWrong = append(clauses, i), true
+		}
+	}
+	for id := range strings.FieldsSeq(c.Sheet.Value(formerKey(cited, c.ParagraphAt(cited.From).ID()))) {
+		p, found := c.Find(sheet.ID(id))
+		if i := c.IndexAt(p.From); found && c.numberOf(i) == recorded[0] {
+			return recorded[0], nil, false
+		} else if found && !slices.Contains(clauses, i) {
+			clauses = append(clauses, i) // It may mean either, so no number is proposed.
 		}
 	}
 	return recorded[0], clauses, isWrong

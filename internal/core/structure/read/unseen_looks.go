@@ -1,6 +1,7 @@
 package read
 
 import (
+	"fmt"
 	"iter"
 	"slices"
 	"strings"
@@ -19,7 +20,7 @@ const FormattingPrefix = "looks-"
 // Formatting is the Kind of that.
 const Formatting = "formatting"
 
-// A value is one of these, and then the ID of its edit, or a fingerprint of that. A move's goes on with a line of its words.
+// A value is one of these, an extent, and then the ID of its edit, or a fingerprint of that. A move's goes on with a line of its words.
 const (
 	formatted = "f"
 	cut       = "c" // The line has gone, but may be pasted.
@@ -35,11 +36,30 @@ func looksKey(s *sheet.Sheet, line sheet.Paragraph) string {
 	return FormattingPrefix + "-" + vocab.Fingerprint(s.Text(line.From, line.To))
 }
 
+// An extent is some characters of a line, which can be compared only with those of the same wording.
+type extent struct {
+	wording  string // a fingerprint
+	from, to int
+}
+
+func (e extent) String() string { return fmt.Sprintf("%s %d %d\n", e.wording, e.from, e.to) }
+
+func extentIn(value string) (e extent) {
+	_, _ = fmt.Sscan(strings.TrimPrefix(value, raced)[1:], &e.wording, &e.from, &e.to) // What cannot be read matches no wording.
+	return e
+}
+
+func (e extent) mayOverlap(other extent) bool {
+	return e.wording != other.wording || e.from < other.to && other.from < e.to
+}
+
 // racedMove is the value of a move or a cut that has missed some formatting, or "".
 func racedMove(values []string) string {
-	isFormatting := func(value string) bool { return strings.HasPrefix(value, formatted) }
 	for _, value := range values {
-		if move, hasRaced := strings.CutPrefix(value, raced); hasRaced || !isFormatting(value) && slices.ContainsFunc(values, isFormatting) {
+		isMissed := func(other string) bool {
+			return strings.HasPrefix(other, formatted) && extentIn(other).mayOverlap(extentIn(value))
+		}
+		if move, hasRaced := strings.CutPrefix(value, raced); hasRaced || !strings.HasPrefix(value, formatted) && slices.ContainsFunc(values, isMissed) {
 			return move
 		}
 	}
@@ -49,8 +69,17 @@ func racedMove(values []string) string {
 // MovesAndFormatting gives the registers that a plan must write, by their keys. It may be given the patches that its site has merged since its base.
 func MovesAndFormatting(p *sheet.Plan, paints []text.Paint, since func() []text.Patch) map[string]string {
 	base, values := p.Base(), map[string]string{}
-	note := func(line sheet.Paragraph, value string) {
+	note := func(line sheet.Paragraph, kind string, from, to int, rest string) {
 		key := looksKey(base, line)
+		e := extent{vocab.Fingerprint(base.Text(line.From, min(line.To, line.From+longestCompared))), from - line.From, to - line.From}
+		for _, earlier := range append(base.RivalValues(key), values[key]) { // A rival may not have seen those either.
+			if line.To-line.From > longestCompared || strings.HasPrefix(earlier, kind) && extentIn(earlier).wording != e.wording {
+				e.from, e.to = 0, line.To-line.From+1
+			} else if strings.HasPrefix(earlier, kind) {
+				e.from, e.to = min(e.from, extentIn(earlier).from), max(e.to, extentIn(earlier).to)
+			}
+		}
+		value := kind + e.String() + rest
 		if move := racedMove(base.RivalValues(key)); move != "" && p.Value(key) != "" {
 			value = raced + move
 		}
@@ -62,19 +91,21 @@ func MovesAndFormatting(p *sheet.Plan, paints []text.Paint, since func() []text.
 		if last.From <= paint.From && paint.To <= last.To {
 			continue
 		}
-		last.From = paint.From
+		last.From, last.To = paint.From, paint.To
 		for line := range base.Paragraphs(paint.From, paint.To-1) {
 			if len(values) >= mostNoted {
 				return values
 			}
-			note(line, formatted+vocab.Fingerprint(p.Edit()))
-			last.To = line.To + 1
+			note(line, formatted, paint.From, paint.To, vocab.Fingerprint(p.Edit()))
+			if line.To-line.From > longestCompared {
+				last.To = line.To + 1
+			}
 		}
 	}
 	if len(paints) > 0 && since != nil {
 		for at, words := range rewrittenAmong(base, paints, since()) {
 			quote, _ := sheet.CutRunes(words, longestMoved)
-			values[looksKey(base, base.ParagraphAt(at))] = raced + moved + "\n" + quote
+			values[looksKey(base, base.ParagraphAt(at))] = raced + moved + extent{}.String() + "\n" + quote
 		}
 	}
 	patches, isWritten := p.Patches(), map[string]bool{}
@@ -91,9 +122,9 @@ func MovesAndFormatting(p *sheet.Plan, paints []text.Paint, since func() []text.
 			from, to := max(line.From, patch.At), min(line.To, patch.At+patch.Delete)
 			if words := base.Text(from, to); strings.TrimSpace(words) != "" && isWritten[words] {
 				quote, _ := sheet.CutRunes(words, longestMoved)
-				note(line, moved+p.Edit()+"\n"+quote)
+				note(line, moved, from, to, p.Edit()+"\n"+quote)
 			} else if from < to && to-from == line.To-line.From && line.To < patch.At+patch.Delete && line.ID() != "" {
-				note(line, cut+p.Edit())
+				note(line, cut, from, to, p.Edit())
 			}
 		}
 	}
@@ -126,9 +157,10 @@ func hasAnyWordOf(written, words string) bool {
 }
 
 const (
-	mostCompared = 1000   // paints
-	longestMoved = 40     // the characters that a register quotes
-	mostNoted    = 50_000 // lines, as many as one request may change
+	longestCompared = 4096   // characters of a line. A longer one counts whole
+	mostCompared    = 1000   // paints
+	longestMoved    = 40     // the characters that a register quotes
+	mostNoted       = 50_000 // lines, as many as one request may change
 )
 
 // formattingToCheck has an item on each such line. One that was moved, and that can no longer be told, is loose.
@@ -149,7 +181,8 @@ func (d *Document) formattingToCheck() (items []Item) {
 		if !found {
 			line, found = lines[key]
 		}
-		edit, words, _ := strings.Cut(move[1:], "\n")
+		_, rest, _ := strings.Cut(move, "\n")
+		edit, words, _ := strings.Cut(rest, "\n")
 		if it := (Item{ID: key, Kind: Formatting, State: sheet.Loose.String(), Text: words, Edit: edit, Reason: Unseen}); found {
 			items = append(items, d.itemOn(line.From, line.To, it))
 		} else if move[:1] == moved {

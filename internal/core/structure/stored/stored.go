@@ -183,7 +183,7 @@ func (v *Version) Plan(edit string, key uint64) *sheet.Plan {
 // Emit gives an edit the patches, the values and the Before of a plan on this version. Its pins and unpins follow the edit's own.
 func (v *Version) Emit(p *sheet.Plan, strength text.Strength, e *text.Edit) {
 	noteStructure(p)
-	v.EmitPlain(p, strength, e)
+	v.emit(p, strength, "", false, e)
 	v.noteForRaces(p, strength, e)
 }
 
@@ -216,7 +216,7 @@ func emitValuesAgain(p *sheet.Plan, strength text.Strength, e *text.Edit) {
 
 // EmitPlain is Emit for a plan that only the rule for plain edits has changed. That gives plain text no structure.
 func (v *Version) EmitPlain(p *sheet.Plan, strength text.Strength, e *text.Edit) {
-	v.emit(p, strength, "", e)
+	v.emit(p, strength, "", true, e)
 }
 
 // EmitAccepted is Emit for the Plan of a suggestion.
@@ -225,10 +225,10 @@ func (v *Version) EmitAccepted(p *sheet.Plan, s *review.Suggestion, e *text.Edit
 		noteStructure(p)
 		defer v.noteForRaces(p, s.Strength(), e)
 	}
-	v.emit(p, s.Strength(), s.Meanings, e)
+	v.emit(p, s.Strength(), s.Meanings, !s.HasStructure(), e)
 }
 
-func (v *Version) emit(p *sheet.Plan, strength text.Strength, meanings string, e *text.Edit) {
+func (v *Version) emit(p *sheet.Plan, strength text.Strength, meanings string, isPlain bool, e *text.Edit) {
 	if v.suggested != nil {
 		pins, unpins := v.suggested.StandIns(p, strength)
 		e.Pins, e.Unpins = append(e.Pins, pins...), append(e.Unpins, unpins...)
@@ -243,7 +243,7 @@ func (v *Version) emit(p *sheet.Plan, strength text.Strength, meanings string, e
 	vocab.SpareComments(p.Sheet, e.Values)
 	e.Before = p.ReplacedIn(v.withPinKeys(p.Base())).Encode()
 	// This comes last, so that no revert takes back a record which all that read alike share.
-	if v.old == nil && !v.IsPlain() && strength == text.Editing && read.RecordTypedCitations(p, meanings) {
+	if v.old == nil && !v.IsPlain() && strength == text.Editing && read.RecordTypedCitations(p, meanings, isPlain) {
 		emitValuesAgain(p, strength, e)
 	}
 }
