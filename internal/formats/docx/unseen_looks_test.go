@@ -2,13 +2,18 @@ package docx
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"reflect"
 	"testing"
 
 	"quillmesh.dev/quillmesh/internal/check/known"
+	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure/operation"
 	"quillmesh.dev/quillmesh/internal/core/structure/property"
 	"quillmesh.dev/quillmesh/internal/core/structure/rewrite"
+	"quillmesh.dev/quillmesh/internal/core/structure/stored"
 	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
 func TestFormattingThatAMoveHadNotSeenIsKeptOrListed(t *testing.T) {
@@ -90,4 +95,44 @@ func TestBugAMoveOfARetypedLineOfPlainTextDropsFormattingUnlisted(t *testing.T) 
 	n.moveClause("Fees are paid.\n")
 	n.Sync()
 	n.want("the items", len(n.listed()), 1)
+}
+
+// A rewrite is logged at a site that has some formatting, and its retry at one that lacks it.
+func TestCopiesOfARewriteThatSawOtherFormattingConverge(t *testing.T) {
+	const words = "Fees are due in full.\nTax is net.\nSigned.\n"
+	differed := 0
+	for seed := range uint64(60) {
+		r, o := rand.New(rand.NewPCG(seed, 14)), open(t, bodyFile(para(noted("Fees are due", 1), plain(" in full."))+paragraphsOfLines("Tax is net.\nSigned.\n")))
+		if seed%2 == 0 {
+			o.sites = start(text.Edit{Patches: []text.Patch{{Insert: words}}})
+		}
+		base, from, at := o.Docs[0].Version(), r.IntN(20), r.IntN(10)
+		o.operate(operation.Operation{Op: "format", From: from, To: from + 1 + r.IntN(10), Set: property.Look{"bold": true}})
+		end := at + 1 + r.IntN(25)
+		patches := []text.Patch{{At: at, Delete: end - at, Insert: words[at:end] + " now"}}
+		var copies []*text.Edit
+		for site := range mesh.Site(2) {
+			d := o.Docs[site]
+			e, v := &text.Edit{Site: site, Base: base, Seen: d.Version(), Key: 14}, stored.Live(d, base)
+			p := sheet.NewPlan(stored.ReformattedUnder(d, base, patches).Over(v.Sheet()), "bot:1", e.Key)
+			rewrite.Apply(p, patches)
+			v.EmitPlain(p, text.Editing, e)
+			o.Add(e)
+			copies = append(copies, e)
+		}
+		o.want("the second copy's pins", copies[1].Pins, copies[0].Pins)
+		differed += oneIf(!reflect.DeepEqual(copies[0].Values, copies[1].Values))
+		o.Sync()
+		whole := func(site mesh.Site) []any { return []any{o.Open(site).View(0, 99, 9), o.Open(site).ToCheck()} }
+		agreed := whole(0)
+		for range 2 {
+			for site := range mesh.Everyone.All() {
+				o.want(fmt.Sprint("whether site ", site, " agrees, with seed ", seed), reflect.DeepEqual(whole(site), agreed), true)
+			}
+			o.Age(0, 1)
+		}
+	}
+	if differed < 10 {
+		t.Errorf("only %d pairs of copies differed", differed)
+	}
 }

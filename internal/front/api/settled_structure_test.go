@@ -62,3 +62,16 @@ func TestASettlementBringsBackTheStructureOfItsWords(t *testing.T) {
 		}
 	}
 }
+
+func TestASettlementKeepsWhatItsWordsWereGivenDuringTheConflict(t *testing.T) {
+	t.Parallel()
+	r := startQuickSites(t).of(t)[0]
+	for i, text := range []string{"The cap is 106 euros, due in 45 days.", "The cap is 106 pounds, due in 30 days."} {
+		d := r.newCap(fmt.Sprint("cap", i), `{"op":"paragraph","from":0,"to":0,"set":{"align":"center"}}`)
+		d.send("/edits", "bot:1", d.base, rewriteCap, 200)
+		d.send("/structure", "ann:2", d.send("/edits", "cy:1", d.base, fmt.Sprintf(`"patches":[{"at":0,"delete":%d}]`, len(capClause)-1), 200), raiseSix, 200)
+		listed := decoded[conflictsAnswer](d.want("GET "+d.path+"/conflicts?fresh=true", "", 200))
+		settled := d.send("/conflicts/"+listed.Conflicts[0].ID+"/settle", "ann:3", listed.Version, fmt.Sprintf(`"text":%q`, text), 200)
+		d.want("GET "+d.path+"/structure?at="+settled, "", 200, `"runs":[{"from":13,"to":14,"format":{"script":"super"}}]`)
+	}
+}

@@ -6,5 +6,5 @@
 - **Fix:** The words that a plain edit replaces count with the formatting that its site has seen since. Formatting that comes after such a rewrite, on a base from before it, is listed.
 - **Left:** Two sites that each take one before hearing of the other. That is now one delay between sites, where it was all the time that the agent took.
 - **Not taken:** Changing only the words that differ. Two rewrites of one sentence would then no longer conflict. A register for each rewritten line, as for [moves](moved-format-1.md), would give every edit of plain text a plan and a write.
-- **Cost:** A replacement on an older base, in a document with values, reads its looks twice more. Copies of it can differ in their looks, which the merge already settles. Formatting on an older base compares that with the newest text.
+- **Cost:** A replacement on an older base, in a document with values, reads its looks twice more. Copies of it can differ in their looks, which the merge of 0.3 already settles (`TestCopiesOfARewriteThatSawOtherFormattingConverge`). Formatting on an older base compares that with the newest text.
 - **Test:** `TestFormattingThatARewriteHadNotSeenIsKeptOrListed`. `TestBugAPlainRewriteDropsFormattingThatIsOnItsWayFromAnotherSite` shows what is left.

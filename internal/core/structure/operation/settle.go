@@ -12,20 +12,37 @@ import (
 
 // A conflict lists only words, and a settlement takes only words. Those of the original that it brings back come with their looks, cells, notes and links.
 
-// BringsBack reports whether the words of a settlement keep any of the original's, or the end of one of its lines. It is given those that the conflict has now.
+// BringsBack reports whether the words of a settlement have any of the original's, or the end of one of its lines, that the conflict's present words lack.
+// The original itself always does.
 func BringsBack(c text.Conflict, present, words string) bool {
 	if c.Before == "" || words == present || len(c.Before)+len(words) > MaxCopied {
 		return false
+	} else if words == c.Before || strings.Contains(present, words) {
+		return words == c.Before
 	}
-	rest, passed, kept := c.Before, 0, ""
-	for _, patch := range rewrite.Differences(c.Before, words) {
-		if kept, rest = sheet.CutRunes(rest, patch.At-passed); strings.Trim(kept, " ") != "" {
-			return true
+	letters := []rune(words)
+	for _, kept := range keptOf(present, words) {
+		clear(letters[kept.at : kept.at+kept.length])
+	}
+	return slices.ContainsFunc(keptOf(c.Before, words), func(kept stretch) bool {
+		return strings.Trim(string(letters[kept.at:kept.at+kept.length]), " \x00") != ""
+	})
+}
+
+// A stretch is some characters that lie at an offset of a new text, and come from one of an old text.
+type stretch struct{ at, from, length int }
+
+// keptOf leaves out the stretches that are only spaces.
+func keptOf(old, now string) (all []stretch) {
+	rest, passed, growth, words := old, 0, 0, ""
+	for _, patch := range append(rewrite.Differences(old, now), text.Patch{At: utf8.RuneCountInString(old)}) {
+		if words, rest = sheet.CutRunes(rest, patch.At-passed); strings.Trim(words, " ") != "" {
+			all = append(all, stretch{passed + growth, passed, patch.At - passed})
 		}
 		_, rest = sheet.CutRunes(rest, patch.Delete)
-		passed = patch.At + patch.Delete
+		passed, growth = patch.At+patch.Delete, growth+utf8.RuneCountInString(patch.Insert)-patch.Delete
 	}
-	return strings.Trim(rest, " ") != ""
+	return all
 }
 
 // Settle puts some words in the place of a conflict. It is given a second plan, on a version that has the original at an offset, and rewords that first.
@@ -47,6 +64,14 @@ func Settle(p, earlier *sheet.Plan, at int, c text.Conflict, words string) error
 			giveLooks(earlier, patch.At+growth, p.Sheet, c.From+utf8.RuneCountInString(before), length)
 		}
 		growth += length - patch.Delete
+	}
+	if words != c.Before { // What the conflict still has is as the settler saw it.
+		for _, kept := range keptOf(present, words) {
+			for _, o := range earlier.ObjectsOn(at+kept.at, at+kept.at+kept.length) {
+				earlier.SetPlace(o.ID, sheet.Place{State: sheet.Gone})
+			}
+			giveLooks(earlier, at+kept.at, p.Sheet, c.From+kept.from, kept.length)
+		}
 	}
 	if head.ID() != "" && tail.ID() != "" && p.ParagraphAt(c.To).Has(head.ID()) && p.Uses(tail.ID()) == 0 { // A rival has joined the two.
 		p.SetMark(c.To, tail.Mark)
