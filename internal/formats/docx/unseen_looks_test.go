@@ -122,17 +122,58 @@ func TestCopiesOfARewriteThatSawOtherFormattingConverge(t *testing.T) {
 		}
 		o.want("the second copy's pins", copies[1].Pins, copies[0].Pins)
 		differed += oneIf(!reflect.DeepEqual(copies[0].Values, copies[1].Values))
-		o.Sync()
-		whole := func(site mesh.Site) []any { return []any{o.Open(site).View(0, 99, 9), o.Open(site).ToCheck()} }
-		agreed := whole(0)
-		for range 2 {
-			for site := range mesh.Everyone.All() {
-				o.want(fmt.Sprint("whether site ", site, " agrees, with seed ", seed), reflect.DeepEqual(whole(site), agreed), true)
-			}
-			o.Age(0, 1)
-		}
+		o.wantOneStructure(seed)
 	}
 	if differed < 10 {
 		t.Errorf("only %d pairs of copies differed", differed)
+	}
+}
+
+// Formatting is logged at a site that has a rewrite of its words, and its retry at one that lacks it.
+func TestCopiesOfFormattingThatSawOtherRewritesConverge(t *testing.T) {
+	const words = "Fees are due in full.\nTax is net.\nSigned.\n"
+	differed := 0
+	for seed := range uint64(60) {
+		r, o := rand.New(rand.NewPCG(seed, 15)), open(t, bodyFile(paragraphsOfLines(words)))
+		if seed%2 == 0 {
+			o.sites = start(text.Edit{Patches: []text.Patch{{Insert: words}}})
+		}
+		base, from, at := o.Docs[0].Version(), r.IntN(20), r.IntN(10)
+		to, end := from+1+r.IntN(10), at+1+r.IntN(25)
+		rewritten, v := text.Edit{Base: base}, o.version(0, base)
+		p := v.Plan("rewrite", o.nextKey())
+		rewrite.Apply(p, []text.Patch{{At: at, Delete: end - at, Insert: words[at:end] + " now"}})
+		v.EmitPlain(p, text.Editing, &rewritten)
+		o.log(0, rewritten)
+		var copies []*text.Edit
+		for site := range mesh.Site(2) {
+			d := o.Docs[site]
+			e, v := &text.Edit{Site: site, Base: base, Seen: d.Version(), Key: 15}, stored.At(d.Freeze(), base)
+			p := v.Plan("ada:1", e.Key)
+			p.Paint(from, to, "bold", "1")
+			v.Emit(p, text.Editing, e)
+			o.Add(e)
+			copies = append(copies, e)
+		}
+		o.want("the second copy's pins", copies[1].Pins, copies[0].Pins)
+		differed += oneIf(!reflect.DeepEqual(copies[0].Values, copies[1].Values))
+		o.wantOneStructure(seed)
+	}
+	if differed < 10 {
+		t.Errorf("only %d pairs of copies differed", differed)
+	}
+}
+
+// wantOneStructure compares the sites once they have merged everything, and again once they have aged.
+func (o opened) wantOneStructure(seed uint64) {
+	o.Helper()
+	o.Sync()
+	whole := func(site mesh.Site) []any { return []any{o.Open(site).View(0, 99, 9), o.Open(site).ToCheck()} }
+	agreed := whole(0)
+	for range 2 {
+		for site := range mesh.Everyone.All() {
+			o.want(fmt.Sprint("whether site ", site, " agrees, with seed ", seed), reflect.DeepEqual(whole(site), agreed), true)
+		}
+		o.Age(0, 1)
 	}
 }
