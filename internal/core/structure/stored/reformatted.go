@@ -19,10 +19,15 @@ type Reformatted []sheet.Span
 const mostReformatted = 8192
 
 // ReformattedUnder looks only at the characters that some patches replace.
-func ReformattedUnder(d *text.Doc, base mesh.Vector, patches []text.Patch) (all Reformatted) {
+func ReformattedUnder(d *text.Doc, base mesh.Vector, patches []text.Patch) Reformatted {
 	if base == d.Version() || !d.MayHaveValues() || d.MayHavePins(format11.PinKinds) && !isConverted(d, base) {
 		return nil
 	}
+	return compareLooks(d, base, patches)
+}
+
+// compareLooks stands apart because its loops' variables are allocated on entry, which an edit of plain text is spared.
+func compareLooks(d *text.Doc, base mesh.Vector, patches []text.Patch) (all Reformatted) {
 	left := mostReformatted
 	for _, p := range patches {
 		if p.Delete == 0 || p.Insert == "" {
