@@ -177,3 +177,20 @@ func (o opened) wantOneStructure(seed uint64) {
 		o.Age(0, 1)
 	}
 }
+
+func TestBugARewriteAcrossALinesEndDropsItsUnseenStyle(t *testing.T) {
+	known.Bug(t, "aims-8", "whether it is centred, or listed: got false")
+	const words = "Fees are due.\nSigned."
+	o := open(t, bodyFile(para()))
+	o.sites = start(text.Edit{Patches: []text.Patch{{Insert: "First.\n" + words + "\n"}}})
+	d, e, at := o.Docs[0], text.Edit{Base: o.Docs[0].Version()}, len("First.\n")
+	o.operate(operation.Operation{Op: "paragraph", From: at, To: at, Set: property.Look{"align": "center"}})
+	isCentred := func() bool { return o.Open(0).Sheet.ParagraphAt(at).Props().Get("align") != "" }
+	o.want("whether it is centred at first", isCentred(), true)
+	patches, v := []text.Patch{{At: at, Delete: len(words), Insert: "Fees are paid.\nSigned."}}, stored.Live(d, e.Base)
+	p := sheet.NewPlan(stored.ReformattedUnder(d, e.Base, patches).Over(v.Sheet()), "bot:1", o.nextKey())
+	rewrite.Apply(p, patches)
+	v.EmitPlain(p, text.Editing, &e)
+	o.log(0, e)
+	o.want("whether it is centred, or listed", isCentred() || len(o.listed()) > 0, true)
+}

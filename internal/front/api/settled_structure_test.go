@@ -75,3 +75,13 @@ func TestASettlementKeepsWhatItsWordsWereGivenDuringTheConflict(t *testing.T) {
 		d.want("GET "+d.path+"/structure?at="+settled, "", 200, `"runs":[{"from":13,"to":14,"format":{"script":"super"}}]`)
 	}
 }
+
+func TestASettlementsNewFigureIsNotFormattedLikeAnEqualOneElsewhere(t *testing.T) {
+	t.Parallel()
+	d := startQuickSites(t).of(t)[0].newCap("cap", `{"op":"format","from":13,"to":14,"set":{"script":"super"}}`)
+	d.send("/edits", "bot:1", d.base, `"patches":[{"at":13,"delete":1,"insert":"66"}]`, 200)
+	d.send("/edits", "cy:1", d.base, fmt.Sprintf(`"patches":[{"at":0,"delete":%d}]`, len(capClause)-1), 200)
+	listed := decoded[conflictsAnswer](d.want("GET "+d.path+"/conflicts?fresh=true", "", 200))
+	settled := d.send("/conflicts/"+listed.Conflicts[0].ID+"/settle", "ann:3", listed.Version, `"text":"The cap is 1066 euros, due in 6 days."`, 200)
+	d.want("GET "+d.path+"/structure?at="+settled, "", 200, `"runs":[{"from":13,"to":15,"format":{"script":"super"}}]`)
+}

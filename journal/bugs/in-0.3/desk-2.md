@@ -8,4 +8,5 @@
 - **Cost:** In a document with structure, a settlement that brings back any of the original's words waits for the history's index, and may get 503. That was not timed. No new format: a deciding site of 0.3 reads the same field for suggestions.
 - **Left:** A crowded conflict has no original, and expired history no structure. Those are settled as words, and the page no longer asks first.
 - **After a tester (aims-1):** the first fix also reset the words that were still there, and so undid what had been done to them during the conflict. Those now stay as the settler saw them, unless the choice is the original itself.
-- **Test:** `TestASettlementBringsBackTheStructureOfItsWords`, `TestASettlementKeepsWhatItsWordsWereGivenDuringTheConflict`.
+- **After a tester (aims-9):** a new figure took the look of the first equal characters in the conflict. It now takes it only from characters that the original lacks.
+- **Test:** `TestASettlementsNewFigureIsNotFormattedLikeAnEqualOneElsewhere`, `TestASettlementBringsBackTheStructureOfItsWords`, `TestASettlementKeepsWhatItsWordsWereGivenDuringTheConflict`.

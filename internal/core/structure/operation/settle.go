@@ -60,7 +60,7 @@ func Settle(p, earlier *sheet.Plan, at int, c text.Conflict, words string) error
 	growth := 0
 	for _, patch := range patches {
 		length := utf8.RuneCountInString(patch.Insert)
-		if before, _, found := strings.Cut(present, patch.Insert); found {
+		if before, _, found := strings.Cut(present, patch.Insert); found && !strings.Contains(c.Before, patch.Insert) { // Only a rival can have written it.
 			giveLooks(earlier, patch.At+growth, p.Sheet, c.From+utf8.RuneCountInString(before), length)
 		}
 		growth += length - patch.Delete
