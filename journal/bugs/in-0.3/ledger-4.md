@@ -29,7 +29,7 @@ With a site retired and two of the other four nodes gone, a takeover or a start 
 `status` names the silent nodes, which at first it did not (`halves-6`). A pong has two new fields.
 
 ## What is left
-A tester showed three waits that this fix causes, and in which 0.3 goes on. Each needs a retired site and a node that is down, or that was drained and stopped but is still listed. They have no tests.
+A tester showed three waits that this fix causes, and in which 0.3 goes on. Each needs a retired site and a node that is down, or that was drained and stopped but is still listed. Only the first has a test.
 - `witness-1`: the other site reboots on its own disk.
 - `witness-2`: a node has restarted, even cleanly, since that node went, and then a host stops. The wait outlasts the retired site's return, and `status` may not name the node that would end it.
 - `witness-3`: a node of each site is stopped cleanly.
