@@ -7,13 +7,14 @@ Rank **A** loses confirmed data, answers wrongly, overspends or leaks. **B** cra
 
 ## What to do next, worst first
 
-1. **What our own fixes caused:** loan-1, burst-1, rivals-4, typing-6, and deal-10 for numbers that 0.3 accepted.
-2. **What is signed or sent:** papers-11 (K5), K8 for plain edits, turn-edges-1, papers-8, moved-format-1, deals-7, deal-14, K1, K13, known-8 and known-18.
-3. **Rare faults:** override-new-1, record-1, disks-8, upkeep-6, K40 to K42 and known-40.
-4. **Overload, time limits and memory:** K27 at five times on real processes, stalls-4, K30, K18, known-31, known-32, K45, K26, K34, K35, K31, K39 and flood-1.
-5. **Checks that are owed.** A tester for K24, K27 to K29, K33 and K36 to K38, whose first one ran out of time. A model and a second opinion for story-7. Tests for the README's bugs that have none. The suites of F9.
-6. **Move to the limits** K48, K51, late-attempt-1 and late-revocation-1. An independent check agrees that the contract allows no fix.
-7. **The leads** at the end, and the tests that are still weaker: W9, W13, W15 and those named below.
+1. **What our own fixes caused:** witness-1 to -3 and halves-6 (waits against promise 6), the shares of halves-1 and -2, turns-3, and lines-4. Find why `TestBatchesAndRangesWhileNodesFail` can wait for an override.
+2. **What is signed or sent:** turn-edges-1, turns-2, papers-11 (K5), aims-8, desk-14, turns-6, turns-9 and known-18.
+3. **Rare faults:** ledger-2, override-new-1, disks-8, disks-10, shift-3, halves-4, K41 and known-40.
+4. **Time limits and memory:** stalls-4, stalls-6, lines-1, K30, K18, known-31, K45, K34, K35, K31, K39 and flood-1.
+5. **Checks that are owed.** The arguments for disks-8, K40, K26, known-32 and turns-3. The changed tests of the last two sections. A tester for turn-edges-1, deals-7, papers-4, papers-9, K10, K13, known-8, known-31, override-new-3, shift-5, shift-6 and the last mends. The suites of F9.
+6. **The leads** at the end, and the tests that are still weaker: W9, W13, W15 and those named below.
+
+late-attempt-1 and late-revocation-1 need a required `If-Match`, which the contract's requests lack. They stay in the known issues.
 
 ## How it was checked
 
@@ -21,14 +22,13 @@ Six independent testers took the core, the clients and the operator's tools, and
 One judged 330,000 requests under 333 faults against about 45 of the 136 promises. That load did not show groups-2, -4 or -5 on a build that has them, so it is no proof of their fixes.
 
 Each group of fixes then had a new tester, who also read its changed tests: `copies`, `again`, `files`, `typing`, `stores`, `later`, `deals`, `rivals`, `papers`, and `loan` with `burst`. Many of their finds came from our fixes.
-The mends of the last three testers' finds have had no tester of their own.
+Three more testers then made 26 finds (`ledger`, `desk` and `shift`), two of which lost edits. Five testers of the next fixes made 37 (`turns`, `halves`, `lines`, `aims` and `witness`), many of them caused by those fixes. The mends of these have had no tester of their own.
 A secure cluster was upgraded from 8f8b22d4 one node at a time under load, on three nodes and on six, with the same answers at every node.
 
 They called these tests weaker, and they still are:
 
-- `playFiveRounds` skips a check where the product itself names a displaced change, and the file `nasty` plays one round with outside tools, not two.
+- `rules.test.ts` leaves out some copies from one cell into the next.
 - `TestLargeMessageIsSpreadOverBulkConnections` no longer demands that a first paste leaves at once.
-- The test of the least budget no longer demands the contract's replay beside more connections than Peak's.
 
 Another independent check read the arguments for "no bug", and the changed tests that nobody else had read. It found those as strict, but for three:
 
@@ -43,12 +43,12 @@ The new rules for old copies, replaced processes and void changes were tested in
 
 Peak with TLS, for 30 s, in three alternate runs on a machine that ran nothing else.
 
-| | 8f8b22d4 | 8acdcc26 |
+| | 8f8b22d4 | 8006dd24 |
 | --- | --- | --- |
-| acknowledgement, p50 above the floor, ms | 2.73, 2.45, 3.16 | 3.56, 3.95, 3.54 |
-| acknowledgement, p99 above the floor, ms | 5.89, 6.19, 7.07 | 6.76, 8.27, 6.91 |
-| seen elsewhere, p99 above the floor, ms | 11.46, 11.25, 11.96 | 11.31, 12.23, 11.44 |
-| the busiest node's cores | 1.15, 1.07, 1.25 | 1.22, 1.27, 1.20 |
+| acknowledgement, p50 above the floor, ms | 2.58, 2.61, 2.44 | 3.37, 3.39, 2.95 |
+| acknowledgement, p99 above the floor, ms | 5.80, 5.84, 5.62 | 6.99, 6.84, 5.85 |
+| seen elsewhere, p99 above the floor, ms | 11.39, 11.54, 11.24 | 11.15, 11.20, 10.64 |
+| the busiest node's cores | 1.09, 1.10, 1.05 | 1.17, 1.18, 1.06 |
 
 On unlimited links of 120 ms, a first large paste takes 1.5 to 1.7 times as long, by a tester's runs on crowded cores. For bursts, see burst-1.
 The new waits and refusals are the changelog's [upgrade steps](../../CHANGELOG.md#upgrading).
@@ -70,8 +70,6 @@ The new waits and refusals are the changelog's [upgrade steps](../../CHANGELOG.m
 | upkeep-8 | A | fixed | TestARestartedDiskKeepsTheEndOfItsLogsFromARestoreThatItTookNoPartIn | The unrecorded last commits are set aside too. |
 | upkeep-7 | B | fixed | TestAShardThatWasGivenUpIsSetAsideIfEitherOtherSiteHasKeptRunning | One site that kept running is enough. |
 | copies-1, -2, -3, -5, -6 | A to C | fixed | see journal/bugs/in-0.3/copies.md | Four needless waits that our fixes caused, and three old disks with only one seal. |
-| upkeep-6 | B | open | TestBugAnOldTableBringsBackMovesAfterARestoreUnderSlowClocks | The shards still wait. |
-| K26 | B | open | TestBugASiteThatHasOnlyLimpedCannotStandInForALostOne | Shown in the simulator only. Not retiring would move the wait to a survivor's reboot. |
 | copies-7 | C | partly fixed | | Our two mutants were rewritten (not built). The lost test is back in the tree, by another. |
 | stores-1 | B | fixed | TestANodesOwnRecordsUseTheReserveButNotItsLastBytes (the rule alone) | Audit and policy writes are refused in a disk's last 8 MB. |
 | stores-4 | C | fixed | TestAnUnusedCopyFromABackupIsSimplyErased | A plain restore of a node group sets nothing aside. |
@@ -113,7 +111,6 @@ The new waits and refusals are the changelog's [upgrade steps](../../CHANGELOG.m
 | screens-4, access-10 | C | fixed | rights.test.ts | The page clears when it may not be read; Sign out stops other tabs storing drafts. |
 | smaller faults in screens | C | fixed | kept.test.ts | Place here says what it needs; the formatting card quotes its words. |
 | typing-4, -5, -7, -8 (second tester) | A, A, C, C | fixed; -5 partly | unsent.test.ts, built-on.test.ts | A lost removal or formatting is set aside (typing-4.mjs times out, as it waits for "saved" although its verdict accepts that). A rival carries her words, unless they have a line end or go on from an edit in flight. A distant copy keeps its note. An undo with nothing left says so. |
-| typing-6 (second tester) | C | open | pending.test.ts (marked) | Caused by the screens-1 fix: one attempt failed. |
 | K12 | C | open | kept.test.ts (marked K12) | Not attempted. The marked test shows only the cut that is pasted after a reload. |
 
 **Changed tests**
@@ -241,26 +238,21 @@ Seen to fail on 8f8b22d4: the tests of the leaks, disks-4, deal-3 to -7, the fie
 | access-1 | A | fixed | same | Turns and replies check the ID's owner; the test takes its routes from the table. |
 | operator-2 | A | fixed | TestAReplaceThatAnEarlierBuildMatchedOtherwiseKnowsItsRetry | The script's cases get 200. Left: a 0.2 request with a field in the wrong case still gets 400; `move_object` was not tried. |
 | core-4 | A | fixed | TestAReplaceAcrossALineEndIsKnownThoughItsBaseIsTooOld | An old replace is compared by its words, not its length. |
-| renamed-1 | C | partly fixed | TestARetryUnderAnotherRealNameIsKnownThoughItsHistoryHasExpired | `duplicate` once history and base are both gone. Left, with a marked test of the first: 409 if the base is still usable (retention under 7 days) or the document is erased; 503s in a batch of many reused IDs. |
 | disks-7 (K47) | A | fixed | TestAChangeIsConfirmedOrVoidOnceItsMakerIsShutOut, TestAShareThatOnlyItsWitnessHasIsVoidOnceItsMakerIsRevoked | What a maker had not got confirmed is void for ever once they are shut out. Checked by a seeded test on virtual time, not in check/model. |
 | disks-6 (K49) | A | fixed | TestNoDecisionChangesTheTextAfterItsAskerIsShutOut, TestOnlyTheEntriesOfALapsedCallerAreWaitedFor | A confirmation waits for entries and decisions under way. |
 | K50 | A | no bug (writes) | TestANodeThatMissedARevocationTakesNoRepairFromItsHolder | retire/override were already refused; docs corrected. The status is still shown, like a stale read. |
-| K48 (writes) | A | partly fixed | TestUnfixableACutOffSiteTakesAWallFromARevokedAdministrator | Nothing of it outlasts the heal. Until then the cut-off site enforces it. |
 | late-attempt-1 | A | open | TestBugAnAttemptThatArrivesWithoutItsHangUpUndoesALaterChange | Needs a required If-Match, against CONTRACT.md. W7's case is back. |
 | late-revocation-1 | A | open | TestBugALateRevocationThatNamesNoVersionEndsANewCredential | The same. |
 | K46 | A | fixed | TestAReadsRecordIsOnSomeDiskOrTheReadFails, TestNoWordsAreShownWithoutARecord | A read needs its record on some disk. Refusals wait for theirs (no test of its own). Counting beyond a rate stays as a bound. |
 | access-2, -3, -4, -5 | C | fixed | TestAWallsRecordHasAllItsTerms, TestARefusalByTheHostOfABatchedEditIsRecorded, TestAnExpiredCredentialIsRefusedInItsHoldersName, TestWhatAToolOpensIsRecordedWithItsCallersAddress | The records have what is promised. |
 | access-9, -6, -8 | C | fixed | TestEachCredentialOfOneLoginIsListedOnce, TestAWallAndARevocationNameASiteThatIsCutOffAndCanBeAppliedThere, TestAnEditorWhoReadsEveryDocumentSeesTheLedger | |
-| known-40 | A | open | TestBugStoreThatWasSetAsideKeepsErasedText (as before) | Not attempted: erasing in time risks the last copy. |
 | groups-3 | C | fixed | TestANameIsTakenOnlyIfItsDocumentStillExists | 404 if the document is gone. |
 | again-1 | B | fixed | TestAChangeIsConfirmedOrVoidOnceItsMakerIsShutOut | A void bar bars nobody. |
 | again-3 | A | fixed | TestAnotherReplaceUnderAUsedIDIsNoRetry | Body, cost and exact words are compared. |
 | again-11 | B | fixed | TestASlowSiteKeepsNoRevocationFromBeingConfirmed | Dropped replicas are not waited for. A very slow site still costs 503 until it is dropped. |
 | stores-2 | A | fixed | TestNodesThatAreShortOfRoomAreStillAsked | A failing peer is asked, and only not waited for. |
-| K51 | C | open | TestUnfixableARevocationIsNotConfirmedWhileOneShardCannotBeWritten | To confirm would be false. |
 | record-2 = connectors-6 | A | fixed | TestTheRetryOfAResolutionThatChangedNothingUndoesNothing | A key is recorded even if nothing changes. |
 | upkeep-1 | A | fixed | TestADiskFromBeforeARestoreLetsNobodyIn | Shares and lifts that a restore gave up are void. Not for records that 0.3 made. |
-| record-1 | A | partly fixed | TestAHostThatWakesDropsAnEditThatItsNeighbourGaveUp | The paused host's case is fixed. A copy held back by the network, or already in the host's hands, can still follow a 429. |
 | upkeep-3, upkeep-4 | A, B | fixed | TestStalenessCountsTheWaitForTheRecord, TestAHungDiskKeepsNoOtherSiteFromGivingTheAuditLog | |
 | record-4 | C | fixed | TestASilentSitesExpiredHoldIsFreedSoon | An expired hold hurries the drop of its keeper. |
 | core-6 | C | fixed | TestAHoldsEndIsRememberedWhileASlowClockSetsTheTime | |
@@ -371,7 +363,6 @@ Scripts and controls exit 0: operator-2, core-1, -4, -6, access-1 to -6, -8, -9,
 | name | rank | state | tests | what holds, or is left |
 | --- | --- | --- | --- | --- |
 | rescue-1 | A | fixed | TestOnlyOneBuildOfAViewWorksOutAnEditsPatches | Caused by our fixes: two builds gave one retried edit different patches. Only the first build of a view now works them out. |
-| rivals-4 | C | partly fixed | none | Caused by that fix: a few 503s at upgraded nodes as an old one stops. See rescue-1. |
 | rescue-3 | A | fixed | see upkeep-1 | Shares and lifts that 0.3 made are void too, if a restore gave them up. |
 | rivals-2 | A | no bug | none | It needs a cluster that ran a build which was never released. |
 | rescue-6 | A | fixed | TestAnActThatGoesOnWithoutItsDiskIsRecordedAtOtherNodes | |
@@ -379,7 +370,6 @@ Scripts and controls exit 0: operator-2, core-1, -4, -6, access-1 to -6, -8, -9,
 | story-1, story-5 | A | fixed | TestARevertTakesAnyCopyOfARetriedEditForThatEdit | |
 | story-2 | A | fixed | TestARewordingThatWasGivenUpAtACutOffSiteUndoesNoLaterOne | One that was logged under 0.7 s before is still a race. |
 | story-3 | A | fixed | TestOfACounterProposalAndADecisionThatRaceOnlyOneSucceeds | The decider orders counter-proposals. |
-| story-4 | A | fixed | TestAHostThatWakesDropsAReservationThatItsNeighbourGaveUp | As far as record-1 is. The test failed twice on crowded cores. We lengthened the wariness after a stall, but the cause is a guess. |
 | story-6, rivals-1 | A | fixed | TestTheRetryOfAResolutionThatChangedNothingUndoesNothing | A key names one person's request for one act. |
 | core-5 | C | fixed | TestACutOffSiteGivesALegalHoldMarkedStaleAndOurClientAsksElsewhere | It is marked stale, and our clients ask for a fresh one. |
 | stores-3 | A | fixed | as core-5 | |
@@ -400,7 +390,7 @@ Scripts and controls exit 0: operator-2, core-1, -4, -6, access-1 to -6, -8, -9,
 
 **Noticed and left**
 
-- The gateway's `withoutKey` was named as a lead, and not followed.
+- The lead about the gateway's `withoutKey` became desk-8.
 
 ## Two clusters, two contents and timelines
 
@@ -420,8 +410,6 @@ Scripts and controls exit 0: operator-2, core-1, -4, -6, access-1 to -6, -8, -9,
 | rescue-9 | A | fixed | TestACopyOfAFullDiskWithItsUnsavedRowsHasTheWholeList (the rows only) | A copy has unsaved walls; a full node with neighbours refuses. Script and control exit 0. |
 | story-7 | B | fixed for the guessed cause | TestOneLostDiskBesideAStandInThatNeverInstalledStopsNothing, TestAStandInThatWasInAViewIsNoLostDisk | Staged in the simulator. It relaxes rule 10: argued and simulated, not modelled. The racy script was not rerun. |
 | K40, clocks-2 | A | open | TestBugTwoWrongClocksOpenASecondDaysPool | The contract demands it ("A day opens when two sites' clocks say so"). No attempt. |
-| K41, clocks-3 | B | open | TestBugADateThatTheClocksReturnToLosesTokens | Needs a new format. It never grants too much. No attempt. |
-| K42, overrun-1 | A | open | TestBugACallWhoseReportWasLostBecomesAnOverrun | No attempt built; see the journal. |
 
 **Changed tests**
 
@@ -446,25 +434,16 @@ Scripts and controls exit 0: operator-2, core-1, -4, -6, access-1 to -6, -8, -9,
 | name | rank | state | tests | what holds, or is left |
 | --- | --- | --- | --- | --- |
 | embedded-1 | A | fixed | TestTheFilesEmbeddedInOurDraftStayBehind, TestAFirstTurnSaysIfOurDraftEnclosesFilesThatNoPictureShows | Embedded files and workbooks of our draft stay behind. An embedded document or an icon makes a first turn 409 until forced. |
-| firm-copy-1 | A | partly fixed | TestTheHiddenWordsOfAFirmsCopyFromAnEarlierReleaseStayBehind; TestUnfixableTheHiddenWordsOfAnUnmarkedFirmsCopyGoOutOnceItIsImported | A file that 0.3 wrote is known by its archive. Left: one that another program has saved since (an independent check agrees that no fix is possible). |
 | own-export-1 | A | fixed | TestOurExportIsNoReplyOnceWordHasSavedItAndAllIsDecided | An export with our suggestions has a hidden bookmark. Exports that 0.3 wrote have none, and are known only as before. |
-| K5 | A | partly fixed | TestTheCommentsOfAWrongFileStayBehindOnceTheRightOneHasCome; TestBugAnotherDealsFileThatHasNoPropertiesIsRefused | The wrong file's comments become internal once the marked file comes. Left: it is still taken, since a draft written anew must be (an independent check agrees, but see papers-11). |
 | deal-20 | A | fixed | TestAnUnrecordedReferenceIsListedOnceItsClauseHasGone | Listed also in documents that 0.3 imported; such an item can only be confirmed. |
-| K8 | A | partly fixed | TestATypedReferenceIsListedOnceItsClauseHasAnotherNumber; TestBugAReferenceThatAPlainEditTypedGoesOutOfDateUnlisted | Structure edits record it. Left: plain edits, the common case. Built and withdrawn: copies converge, but an edit that makes a new reference takes 30-90 ms in 3 MB (18 µs otherwise), and our own load writes them all the time. |
 | later-4 | A | fixed | TestARepeatIsListedOnceItsWordsHaveChangedOrGrown | Also at the end, and for repeats in notes, headers and boxes. Not in documents that 0.3 imported. |
 | locked-reference | A | fixed | TestALockedReferenceIsListedOnceItsClauseHasAnotherNumber | Listed, also in documents that 0.3 imported. |
 | retyped-repeat | A | fixed | TestARepeatThatTheyRetypedGoesOutAsPlainWords | Goes out as plain words unless its bookmark has them. |
 | page-field | C | fixed | TestAPageThatTheFileCannotHaveIsListed | A number past their file's last page is a notice. A possible page still passes. |
 | reply-field-2 | C | fixed | TestADateOfTheDayOfSavingIsNoChangeInAnyLanguage, and planted_within_test.go as in 8f8b22d4 | Judged by form and day. Cost: any one word passes for a month ("Void 2027"). |
-| deal-14 | A | partly fixed | TestANoteThatIsAddedOrMovedKeepsAllItShows; TestBugAMovedNoteLosesTheMarkOfAnotherNote | Keeps its XML. Still loses list numbers and marks of other notes; one with a chart comes as words. |
-| K1 | A | partly fixed | TestAnotherEditorsChangeToTheFillOfAShapeIsListed; TestBugAnotherEditorsChangeToATabIsListed | Fill and order of shapes are listed. Left: tabs and table borders from another editor. |
 | K2 | A | fixed | TestOurChangesOfFontIndentAndSpacingGoOutTracked | Ours are tracked. Theirs stay notices that cannot be accepted (a limit in negotiation.md). |
 | K14 | A | fixed | TestARevertLeavesWordsThatWereRetypedToOneSide | Up to 64 characters to one side, or with their neighbours ("paid" to "unpaid"). |
-| K13 | A | partly fixed | TestAnEditThatLandedElsewhereInARaceIsNamedJustIfAMergeWould; TestBugTheHistoryNamesInnocentRivalsOfAnOldSuggestion | A replay clears suspects (2,036 named for 1,875 rivals). Left: raced edits that landed beside it, own edits, and over 100,000 edits since. |
-| known-8, known-18 | A | open | their marked tests | Not attempted. Each needs an entry of its own that one site works out from the history. |
 | known-5, known-15 | C | open | their marked tests | Not attempted anew; the journal says why the history cannot serve. |
-| outside-3 | C | partly fixed | TestAClauseThatAFieldNumbersByItsHeadingsHasALabel; TestBugAClauseThatAFieldNumbersByAListHasALabel | The three AUTONUM fields, in new imports. Left: LISTNUM. |
-| K9 | C | partly fixed | TestLabelsAreInTheScriptThatWordUses; TestBugALabelInARareScriptIsDecimal | Ten more formats. Left: Hindi letters and spelled-out numbers. |
 | outside-tools | - | no bug | TestByOutsideTools, TestTurnsByOutsideTools | Both tests were wrong: see Changed tests. |
 | office-1, office-2, office-5 | A | fixed | their_lists_test.go | Their lists share counters as in their file. |
 | office-4 | A | fixed | TestWhatTheirNewWordsHaveIsTakenOverOrListed | What new words cannot bring is a notice. |
@@ -479,7 +458,6 @@ Scripts and controls exit 0: operator-2, core-1, -4, -6, access-1 to -6, -8, -9,
 | papers-5 | C | fixed (our office-6 fix caused it) | TestTheirFurtherFileDoesNotReopenAThreadAgain | The half where their answer resolved it again is checked only by the script. |
 | papers-6 | A | fixed | TestARepeatIsListedOnceItsWordsHaveChangedOrGrown | |
 | rescue-7 | A | fixed | TestANumberThatWordUpdatedForAnEarlierBuildGoesOnFollowingItsClause | Reads as in 0.3. |
-| deal-10 | A | partly fixed (reopened by the fix for rescue-7) | TestBugANumberThatTheyTypedForAnEarlierBuildIsOverwrittenOnceItsClauseMoves | A typed number that 0.3 accepted is overwritten once its clause moves, as in 0.3. |
 
 **Changed tests**
 
@@ -508,22 +486,15 @@ Scripts and controls exit 0: operator-2, core-1, -4, -6, access-1 to -6, -8, -9,
 | --- | --- | --- | --- | --- |
 | turn-cells-2 | A | partly fixed | TestTheLawsOfANegotiationHoldInATable, TestTheDealsThatOnceBrokeALawKeepThemAll, TestRandomDealsBreakNoLaw | All old seeds pass. A turn is fitted to Word's rules for cells and checked; a reply is checked, and goes coarser where it fails. What random deals still find is turn-edges-1. |
 | reply-again-1 | A | partly fixed | the same; TestATurnNamesTheirDeletionOfARowThatWeHaveWrittenIn | A change that is recorded again keeps its extent and ID, or says that it does not. One that no lawful file can show makes the turn 409, as K3's does. |
-| turn-edges-1 (new) | A | open | TestBugAFewRandomDealsBreakALaw | Of 30,000 deals on unused seeds, 24 broke a law; 2 were then fixed, and 22 are open. In 5, accepting all gives a wrong cell, line break or place for words. No sent file broke either of its two laws, though one had a cell that editors may read differently. 7 of 436,212 suggestions were coarse. 1,871 of 149,972 turns were refused (1.2%), and 520 of the 49,986 ordinary ones (1.0%); in earlier batches about a quarter of refusals came from the new check, and the rest from the rule for moved clauses. |
 | rounds.py 5009; adeu-threaded-comments/seed8 | A | fixed | TestOurNoteWithinTheirReplacementEndsWhereTheFileShowsIt; seed8 only with `-turn-seeds 12` | A note within their replacement ends where the file shows it. A leftover marker makes no paragraph. `rounds.py 5009 1` passes. |
-| needless notices | C | open | none (counted by TestRandomDealsBreakNoLaw) | Not worked on. 830 notices in 149,972 replies; not sorted into true and needless. |
 | office-3, office-11 | A | fixed | TestTheirNewRowsKeepTheCellsThatSpanThem, TestOurRowsComeAndGoWithinTheCellsThatSpanThem | Spans outlast new and deleted rows. Scripts and controls exit 0. |
 | office-14, papers-1 | A | fixed | TestACounterKeepsWhatIsRaisedOrIsRefused | By a refusal: a counter that replaces a partly raised word is 422. Our first fix caused papers-1. **office-14.py demands 10⁸ and so no longer exits 0**: "108" and "100" for 10⁷ have one form. papers-1.py and its control meet the 422 too, and exit 2. That is not independently checked. |
-| deals-7 (tester) | C | open | TestBugTheirNewRowKeepsAColumnThatWeHaveDeleted | No attempt: it came at 12:06. |
-| papers-4 (tester) | C | open | TestBugOurDeletedRowNoLongerBeginsItsSpanInATurn | Old, in a new form since office-11. No attempt. |
-| papers-9 (tester) | C | open | none | Their comment on words that they struck goes back on an empty range. It came late: no mark, journal or README row. |
 | guarded-to-check | C | fixed | TestNothingVanishesOverTheAPI/guarded | An applied `if_unchanged` answer has `to_check`. |
-| moved-format-1 | A | open | TestBugAMoveDropsFormattingThatItHadNotSeen | A plain move drops concurrent formatting. Traced; no attempt built. Two designs are in the journal. |
 | L1 | A | no bug | TestARangeHasTheDeletionsInsideItAndAtItsEnds (existing) | By reading: 88c9cd1a mended this symptom after the check. The ten documents were not kept. |
 | L3 | A | no bug | none | The extra line repeated 4 times in 36, always behind a table within a cell, where Word needs a paragraph. The 13 objects were not traced further. |
 | L5 | A | no bug | see leads-L1-L3-L5.md | Three cases have passing successors. revert-dropped-1's note case was not tried. |
 | W9 | | partly fixed | see leads-L1-L3-L5.md | The seeds, 7 cases, the storm and 5 reverts are back. Two reverts fail (K14, TestBugARevertDoublesWordsThatWereRetypedWithTheirNeighbours). Two tests still have no successor, and "right, or listed" is as lax. |
 | K4 | C | fixed | TestATableThatComesOrGoesAtTheEndOfACellLeavesNoEmptyParagraph | For our tables. One that they add goes out as their own file had it. |
-| K10 | C | open | TestBugAPlainEditCannotAddAFirstRow | No attempt. The journal argues that both meanings are one patch; listing would change a plain edit's plan. |
 | K11 | C | partly fixed | TestAParagraphThatIsSplitAsItBecomesACellStaysInThat, TestEveryPartOfAParagraphThatBecomesACellIsInTheTable | The marked case, a split cell, is fixed. Misplaced notes and a paragraph added between cells are still only listed, and have no mark. |
 | screens-7 | A | fixed | web/browser/negotiation.test.ts | The card says that the words are proposed. |
 
@@ -547,21 +518,13 @@ Scripts and controls exit 0: operator-2, core-1, -4, -6, access-1 to -6, -8, -9,
 
 | name | rank | state | tests | what holds, or is left |
 | --- | --- | --- | --- | --- |
-| K27 | B | partly fixed | TestAnOverloadedNodeAcknowledgesAboutWhatItCan, TestOverloadCostsOnlyTheExcess, TestNothingIsRefusedUnderTheCeiling, TestOverloadedNodesGoOnAcknowledgingAndSpareATypist | Real nodes of one core kept 104 to 110% of their ceiling at 1.5 and 4 times it, and lost no key (one run each). **80% at exactly five times is shown only on virtual time:** real runs on shared cores kept 68% at 6 times, and 6 to 31% at 8 to 9 times. |
-| K29 | B | partly fixed | TestTwoOverloadedSitesAcknowledgeAboutWhatTheyCanWhileTheThirdIsAway, TestACrowdAtATurnstileLeavesOtherWorkItsTurns | With a site away: 98% at twice and 87% at 4.4 times. Day at twice its ceiling (three sites) keeps about 80% for 25 s, where it kept 0, and then falls to a third as its retries pile up. Day with a site away, and the rejoin under it, were not run. |
 | K28 | B | fixed | TestACrowdOfHandshakesCostsOnlyTheExcess | The newest hello goes first in a standing queue, and handshakes yield to the loop (no test of that; on real nodes the `cut_off` answers went from thousands to none). A typist who must dial from the crowd's address can still lose keys (21%). |
 | K38 | B | partly fixed | TestAStrangersHandshakesKeepNoNewClientWaiting, TestAFloodOfHellosDelaysOnlyItsOwnSource | Addresses take turns. Slow connections still leave a newcomer 0.4 s a step at 256 MB. Not run on real processes. |
 | K37 | B | fixed | TestOneCredentialLeavesAShardsLastPlacesAcrossRestarts, TestWhatAWriterHasTakenOfTheDiskAddsUpAcrossRestarts | The counts are on the node's disk (`n/usage/`, no format). A crash forgets 5 s. One credential may still take three quarters of the places, as the limits say. |
-| K36 | C | partly fixed | TestPipelinedHeadersKeepToTheConnectionsShare, TestAPipelinedHeaderIsCountedAndAnsweredAndAnIdleConnectionIsNot | Pipelined headers count. Walls, shares, revocations and debts do not: in the README's list with no test. |
-| stalls-6 | C | partly fixed | TestTheContractItsReplayAndWaitingClientsFitTheLeastBudget, TestAReplayGivesWayToConnectionsThatComeLater | A replay gives way to connections. That cause was inferred, and the real run was not repeated. |
-| flood-1 | C | open | TestBugAFloodNeedsMoreMemory | Not attempted. |
 | W14 | | put back | the model of node/admission | It is at 2,000 edits/s with its first limits; TestATypistGoesOnBesideAFlood is untouched. |
 | W15 | | partly put back | TestDocumentWithAColdHistoryIsSmallAndReadsTheSame | A cold history must save half again. The flood's 3 MB is flood-1. |
 | F4 | | explained | TestTheContractIsNeverShutOutOfMemory | See K27.md. It passed once, on three crowded cores, before the last changes to admission. The 4 s without admission is not explained. |
 | F2, L8 | | no bug found | | Reproduced at a sixth of a core: the return needs about 1 s of CPU. The changing views did not recur (late-on-crowded-cores.md). |
-| F3 | | open | | 3.4 s on two cores, once; not traced. |
-| L6, L7, L9 | B | open | none | Only read (old-stalls.md). |
-| K45 | B | open | TestBugADaysSpendIsAddedUpFromEverySpendersSum (new) | Not attempted. |
 | K31 | C | open | TestBugAStartReplaysMoreThanABusyCoreCanInTime | Not attempted. That test's factor of 64 ignores checkpoint.ReplayBudget, so it overstates the bug; it is unchanged. |
 | K39 | C | open | TestBugEachNameForOneTextTakesItsWholeSizeOnDisk | Not attempted. |
 
@@ -593,16 +556,13 @@ Scripts and controls exit 0: operator-2, core-1, -4, -6, access-1 to -6, -8, -9,
 | reset-return-1 | C | fixed | TestAReceiverOnOneCoreIsNotTakenForAFullLine | On the simulated line; not rerun on a real single core. Delays of over a round trip still look like a full line. |
 | K30 | C | open | TestBugWritesWaitForHistoryIfASiteReturnsWhileTheThirdIsAway | Nothing built. The simple fix loses history; the journal has a design that needs a model. |
 | L10 | B | no bug in the product | none | Reproduced; the load misdated a base, and is mended. Not rerun. |
-| L11, W13 | C | open | none | Not worked on. |
 | sent-again (new) | B | fixed | TestNoChunkIsAskedForTwiceHoweverItsFetchesAreReplaced, TestRepeatedFetchesOfUncommittedEntriesHaveOneSubject, TestEntriesThatAreOnANarrowLineAreNotSentForEachFetch | Two causes: an install threw away 17 MB of replies, and repeated fetches each got a copy, which stopped two healthy sites for minutes. The 347 MB itself was not reproduced. |
 | record-3 | B | fixed | TestAPasteDoesNotFloodALineOfUnknownWidth, TestAPasteFillsAnyLineAndFloodsNone, TestAPushThatIsOnItsWayAnswersARequestForIt, TestAPongDoesNotRepeatStatesThatHaveNotChanged | Whole after 8 to 13 s where the line needs 5.3. The third site still sends a second copy. |
 | K24 | B | fixed | TestACutOffSiteServesWhatAnotherAnsweredForItUnlessThatIsAStepBack, TestAReplicaThatCoversASumOfAnswersHasWhatEachShowed, model passing | 503 stays where the node cannot know (a 0.3 answerer, an error answer, a host that woke from a stall). |
-| known-32 | B | open | TestBugASiteThatIsCutOffDuringARefillServesNoRead | Not attempted: that site has no text to serve. |
 | operator-3 | C | fixed | TestAVersionIsNamedThoughEachOfItsWritesWaitsALittle | Three steps in turn, and a naming that has won is not refused afterwards. On very crowded cores its script still got one 503 in 746 requests. |
 | K35, the stops of 17 s | C | partly fixed | TestAStopThatRunsOutOfTimeFinishesWhatItsNeighbourAskedOfIt; the mark stays | A stop that runs out of time finishes its neighbours' requests, and is no shorter. The conversion and the smaller parts are open. |
 | known-31, K18 | B | open | their marks | Read only; no fix attempted. |
 | K33 | C | partly fixed | TestALinkThatLagsIsRoutedRoundWhileThatIsQuicker | A link whose round trip is a second or more is routed round. Staleness as packet loss begins is untouched and has no test (so no README row; it is in limits.md). |
-| K32 | C | open, not shown | none | Not tried again. |
 
 **Changed tests**
 
@@ -627,11 +587,6 @@ Scripts and controls exit 0: operator-2, core-1, -4, -6, access-1 to -6, -8, -9,
 | --- | --- | --- | --- | --- |
 | papers-10 | A | fixed | TestAVersionWhoseNameIsErasedExpiresThoughNobodyEdits | From the fix of rescue-5. |
 | papers-7 | A | fixed | kept.test.ts | From the fix of office-16. Spaces in a symbol font stay. |
-| papers-11 | A | open | the like case of K5 | Another deal's unmarked file from the same precedent is taken, and its comment goes out. The tester suggests that an unmarked file's comments begin as internal. |
-| papers-8 | A | open | none | Pasted figures run together after `vertical-align: top`, a shift after a bracket, or in a flex row. See `scriptWithinWord` and `isBlock` in paste.ts. |
-| loan-1 | C | open | none | From the fix of stalls-4. |
-| loan-2 | C | fixed | only the tester's script | From the same fix. The wait for a loan counts against the read's patience. |
-| burst-1 | C | open | none | From the fix of K27. |
 
 **Noticed and left**
 
@@ -641,6 +596,238 @@ Scripts and controls exit 0: operator-2, core-1, -4, -6, access-1 to -6, -8, -9,
 - `overrideWithout` once never saw its override end in whole copies, on very crowded cores. It then passed 25 times. Not traced.
 - papers-10's script failed once with the fix, on very crowded cores. A plain read gave the words too, so the version may still have been usable.
 - Seen once on very crowded cores, and not explained: a restarted node that was not ready in 40 s, and an upgrade of six nodes that did not settle, with ledgers that differed.
+
+## What is aimed in the page
+
+| name | rank | state | tests | what holds, or is left |
+| --- | --- | --- | --- | --- |
+| desk-1, desk-3, desk-13, aims-5, aims-7 | A | fixed | aimed.test.ts | A note, link, comment, Share or selection acts where it was aimed, or waits. |
+| desk-9, desk-6 | A, C | fixed | suggested-moves.test.ts | Both came from our fixes. |
+| desk-7 | B | fixed | client.test.ts | Not seen failing without the fix; the tester's script did. |
+| desk-8, aims-2 | C, A | fixed | TestAKeyThatIsAWordStaysInTheModelsWords | The first fix caused the second. |
+| papers-8, aims-6 | A, C | fixed | kept.test.ts | The first fix caused the second. |
+| typing-6 | C | fixed | pending.test.ts | For a click. The arrow keys pass the words in one step. |
+| desk-4, desk-5 | C | open | marked | A fix for desk-5 caused aims-3 and aims-4, and was undone. |
+| restored-tests | C | fixed | see its entry | Three bugs that the restored tests found. |
+| K48, K51, firm-copy-1 | A, C, A | no further fix is possible | their TestUnfixable tests | By an independent check. They are in the limits. |
+
+**Changed tests**
+
+- simulation.test.ts and strays_test.go are as strict as in 0.3 again, by an independent check.
+- rules.test.ts copies up to the middle of a cell again. It is still slightly weaker: it compares a copy from one cell into the next only if that is pasted at a line's start outside tables.
+
+**Noticed and left**
+
+- The notice for a comment's draft whose words have changed does not show after a reload. Not traced.
+- drafts.test.ts, "words that are saved stay there once…", fails on very crowded cores: the page after the crash never says saved. Not traced.
+
+## Takeovers, leases and overruns
+
+| name | rank | state | tests | what holds, or is left |
+| --- | --- | --- | --- | --- |
+| ledger-4, ledger-5 | A | fixed | TestOfTwoTakeoversBesideARetiredSiteOnlyOneGoesOn, TestACopyThatWasReplacedBesideARetiredSiteFoundsNoViewWithALostDisk, TestANodeTellsOfItsOwnClaimOnlyOnceThatIsSaved, model/takeovers | Beside a retired site, a new incarnation needs witnesses of its table. A node of 0.3 asks for none. |
+| override-new-3 (new) | A | fixed | scenario override-whose-first-try-fails | An override whose first view change failed was finished as an ordinary one. It has overrideWithout's symptom; that run's cause is not proven. |
+| record-1, story-4, halves-5 | A | fixed | TestAnEditThatTheNetworkHeldBackIsDroppedOnceItsSenderHasGivenUp, TestAHostThatWakesDrops… (3), TestARequestThatOutwaitsItsLease…, TestALeaseNeverHolds… | A forwarded edit or hold is never logged after its 503. An attempt delayed in the client's own network cannot be fixed (argument). The old flake did not recur in 88 crowded runs; one of two races that fit it is staged. halves-5 has only its script. |
+| rivals-4 | C | fixed | TestOnlyOneBuildOfAViewWorksOutAnEditsPatches | A lost answer no longer gives 503. |
+| K42, overrun-1 | A | fixed | TestAnOverrunIsListedForAsLongAsItsLedgerAndIsNoCharge, TestModelCalls | Listed by call at a NEW route; K42.md says why no existing answer can carry it. A lost report still counts in full. |
+| known-40 | A | partly fixed | TestErasedTextLeavesAStoreThatWasSetAside…; the mark stays | Emptied in time once one other site is full. Kept while none is. |
+| K41, clocks-3 | B | partly fixed | TestADateThatWasOpenedEarlyHasTheRestOfItsTokensWhenItComes, TestSitesThatDifferInTheirEarlyDays…; TestBugADateThatTheClocksGoFarBackToLosesTokens | Dates opened early keep their tokens. Left: clocks over eight days back. |
+| upkeep-6 | B | fixed | TestAWorkingHostOutbidsTheTablesOfATimeThatWasGivenUpButNoFailover (the rule alone) | Uses a threshold of 1,000 turns. That it spares the witness law is argued, not modelled. |
+| renamed-1 | C | partly fixed | TestARetryUnderAnotherRealNameIsKnownThoughItsBaseOutlivesItsHistory; TestBugARenamedRetryIsRefusedIf… | Known by the text's authors. Left: no word of theirs in the text, erased documents (tried; undone for halves-3), 503s in a batch. |
+| outdated-retry, long-days | C | fixed | TestRetryOfARejectedRewriteIsNeverOutdated, TestSpendListsOnlyTrueDays… | Both leads were real. |
+| story-7 | B | modelled | TestRandomWalksWithStandIns, a long search, one weakening | It holds in 10 million states. |
+| weak tests | | fixed | decisions_test.go, scenario bug-early-409 | One content and two (by an override) are both staged. The scenario kills its mutant by its output, not by the oracle. |
+| halves-6 (caused by our fix) | C | partly fixed | none | Status names the silent witness. Its script exits 2: since ledger-5's rule, starting b2 does NOT end that wait; a1 must return too, or an override. |
+| witness-1, -2, -3 (CAUSED by the fix of ledger-4, -5) | B | open | TestBugEditsGoOnAfterARebootBesideARetiredSiteAndAStoppedNode (witness-1 only) | With a site retired and a node down (also one drained and stopped), a reboot or a host's stop waits for that node or an override, where 0.3 goes on. Read too late to mend. Kept, since the old bugs lost edits. In ledger-4.md. |
+| CI: TestBatchesAndRangesWhileNodesFail | B | open, cause not found | | Shards 14 and 34 waited with ErrLostDisks after the wipe. That is not the witnesses' error, but our changes to placement (claims saved first, HearsWitnesses) are not ruled out. With all six nodes on one core, under the race detector, that test failed 21 of 23 times, mostly for lack of progress. No earlier build was compared. |
+| halves-3 (caused by our fix) | A | fixed by undoing | its script | 409 again in an erased document. |
+| ledger-6 | C | open | TestBugATakeoverAsARetiredSiteRebootsBeginsATimeline | Needs a format. Not tried. |
+| disks-8, K40, K26 | A, A, B | open; arguments written, to be checked | their marks | No full fix is possible. disks-8's read could be made to say `stale`; not built. |
+
+**Changed tests**
+
+- decisions_test.go: the three tests now stage both contents by an override, with no early return; a new one demands one content after a reboot. raceAcrossRestart moved there, and sends both at once.
+- Scenario bug-early-409: a retry is added, and it ends in an override, so in "wxy" again.
+- TestBugACallWhoseReportWasLostBecomesAnOverrun is DELETED: it demanded no overrun at all, which is still not so. The new tests demand that overruns are listed.
+- TestADateWhoseTakesAreForgottenIsRefusedAfterARestore, TestAnOldBookDoesNotVouch…: first drop the early days, as 0.3 does. Expectations unchanged.
+- clocks-3's mark moved to a date in the past, and renamed-1's to a delete-only edit; the old cases are ordinary tests (clocks-3's also restores the taker).
+- upkeep-6's test now calls Table.Defend after Merge. record-1's runs once, not up to five times.
+- Only calls changed: Guarded{…}, Archive.Ledger(…, Totals), the pool's backup.
+
+**Noticed and left**
+
+- Seen failing without the fix: both takeover tests, the override's scenario (a draft of it), held-back edit, slow sender, rivals-4, outdated, long days. K41's and renamed-1's were marked tests. NOT seen failing: K42's, known-40's, upkeep-6's, the saved claim, the lease's unit tests.
+- model/takeovers (tag long, over a minute and some GB): three claims with a crash was stopped at 13 GB in its final form.
+- A witness that restarts with its seal could count as informed; that would end halves-6's wait.
+- The zip backup and the clients lack the list of overruns.
+
+## Given-up restores, bursts and the spend report
+
+| name | rank | state | tests | what holds, or is left |
+| --- | --- | --- | --- | --- |
+| shift-2 | A | fixed | TestADiskFromAGivenUpRestoreVoidsNothingThatTheLastRestoreHadInForce, TestWhatWasVoidInABackupStaysVoidAfterItsRestore | No cutoff from before the last restore voids what that found in force. Both scripts and controls exit 0. |
+| halves-1, halves-2 | A | partly fixed | TestNoDiskFromARestoreTakesDownAnEarlierWallOrRevocation; marked: TestBugADiskFromAGivenUpRestoreEndsShares | Nobody is let in. Confirmed shares still end, so both scripts still exit 1. A fix needs the shards' timelines; not tried. |
+| shift-4, halves-7 | A, C | fixed | TestANodeThatWasDeadAtTheBackupDoesNotOpenARestoredCluster, TestAnEmptyNodeThatJoinsBesideOneRestoredSiteClosesNothing | With two sites restored or blank, only a node that serves a shard spares the confirmation. halves-7 came from our first fix. |
+| shift-1 | A | fixed | TestAnErasedNamesOriginGoesInMinutesWhateverTheRetention | The script exits 0, also with --for-ever (its control was not run). The files were not searched for the words. |
+| shift-3 | B | partly fixed | TestACopyFromBeforeAnEarlierRestoreIsSetAsideOnlyInAFullRestore; marked, racy: TestBugAFullRestoreFromCopiesOfThreeAgesNeverOpens | What our fixes caused is mended. Both modes of shift-3-more (0.3 has them) are open, not tried. |
+| halves-4 | C | open | TestBugADiskFromARestoreThatWasNeverConfirmedClosesTheCluster | The simple fix would let a restore under a slow clock open unconfirmed. |
+| shift-5, shift-6 | C | fixed | TestASiteWithABadDiskAdvisesAnOverrideAtTheGoodOne, TestASiteWhoseDiskHangsIsCalledFailingAndHoldsNoFullCopy | Scripts exit 0. MEMBERS at a full site still shows its last view. |
+| burst-1 | C | fixed, with a cost | TestABurstThatCanBeAnsweredInTimeIsTakenWhole | A burst is not shed. It ends one or two round trips later than in 0.3, so one that took 0.3 over about 3 s still loses its tail. The script passed here on 0c63669d too, so it proves nothing. |
+| K37 | B | fixed | TestAWriterIsNotHeavyForItsAgeAndAHeavyOneGainsLittleByWaiting, TestOldCreationsCountNoMoreAndWaitingGainsFewOfTheLastPlaces | Counts halve hourly, but not below what is gone of the last room. Not run on real processes. |
+| K45 | B | partly fixed | TestADaysSpendIsNotAddedUpFromEveryDocumentsSums and three more; marked: TestBugAfterAnUpgradeADaysSpend... | 20 million sums planted in a real store: 0.04 to 0.7 s (was 503). Still 503 for a while after an upgrade or a refill. |
+| K27 | B | holds for edits | TestOverloadedNodesGoOnAcknowledgingAndSpareATypist, BenchmarkOverload | Worst of three on quiet cores: 110% at twice, 95% at five times; no key lost. The ceiling is that of 30 waiting clients, which is low: against the best rate at twice, the worst five-times run (two sites) is 69%. A refusal's p50 is 0.2 to 1.3 s, p99 3.5 s. |
+| K29 | B | partly fixed | the same | A site away: 106% and 84%. Day on 8 cores carried 2,000/s with a site away, then fell to a quarter for its last 10 s once the third returned and the cores were full (one run). |
+| K36 | C | partly fixed | TestANamesCutoffsCountTowardsItsBound; marked: TestBugOneAdministratorsRevocations... | Cutoffs had no bound (from disks-7's fix), and now count. One name's revocations take 150 MB, in no share. Debts not worked on. |
+| lines-2 | C | fixed | TestAHeaderInTwoPiecesDoesNotCountForAllThatItsConnectionHasCarried | The script exits 0. |
+| stalls-6 | C | open | marked: TestBugACrowdOfConnectionsLeavesNoRoom... (the replay only) | Run again: 305 MB of 256 on three cores, so the inferred cause was not the only one. Not traced. |
+| flood-1, W15's memory | C | open | TestBugAFloodNeedsMoreMemory | Measured; nothing built. See its journal. |
+| W15's quick jobs | | put back | TestHealthySitesStayFreshThoughQuickJobsAreSlow, TestScenariosBreakNoPromiseThoughQuickJobsAreSlow | 1,500 seeds and all scenarios pass; only the oracle judges the scenarios. |
+| lines-4 | C | open (K28's fix made it worse) | TestBugAStrangersRequestClosesAConnectionThatStillHasItsGrace | By reading it is the strangers' slots; no loan was overdue. One fix failed. K28 stays, as its bug was worse. |
+| L6, L7 | B | not reproduced | none | L6: all 11 rounds at 200 edits/s for 800; 0 wrong, 73 late on crowded cores. L7: links within 1.1 s, by --clock-offset, with no TLS. Causes unknown. |
+| L9 | B | growth explained | none | At a tenth of the rate, the growth is the texts' windows, which are counted. The text that was loaded for ever was not rerun. |
+
+**Changed tests**
+
+- least_budget_test.go: same demands, and the replay beside a full share is back as a marked bug.
+- conformance/overload_test.go: three times the ceiling, 90% of keys at ten a second, a third of the ceiling before: the patch's limits, with the typist in a loaded document and a case with a site away. It has 8 quiet cores (rules.go).
+- dedup: K45's test asks SumsBySpender, with the same limit. checkSums also checks those. Callers of Sums and spend.Ledger follow a new argument.
+- reconciler: TestAShardThatWasGivenUp... shares a helper; same cases. policy's rig sets Cluster.Hosts.
+
+**Noticed and left**
+
+- Seen failing without the fix: the tests of burst-1, K37, shift-1 to -4, halves-2, halves-7, lines-2 and the cutoffs' bound. Not seen failing: those of shift-5, shift-6 and K45 (its real run gave 503 on 0c63669d).
+- Controls were run only for shift-2, -3 and -4.
+- The lead that history sometimes does not expire: both our runs of shift-1.py expired it. Not traced.
+- shift-3's rule for setting aside was not modelled.
+- From a tester: the patch's racy test of Day is still not taken (the typist is now spared, but Day fell from 1,339 to 179/s). K37's hour starts anew at each start, and for places at the first creation.
+- The restored overload test passed twice on the final code. It kept 57 to 119% of a *fresh* cluster's six-second ceiling, which is higher than the lasting one.
+
+## Loans, relays and the index
+
+| name | rank | state | tests | what holds, or is left |
+| --- | --- | --- | --- | --- |
+| the weakened paste test | C | partly fixed | TestLargeMessageIsSpreadOverBulkConnections | No preset; all leaves after one round trip. That one more than 0.3 cannot be avoided beside record-3's law (record-3.md). The 1.6 times was not measured again. |
+| fetched-again (the VeryNarrowLine flake) | C | fixed | TestEntriesThatWereFetchedOutliveAChangeOfView, TestTheInboxKeepsForEachViewJustWhatItCarriesOn, late-answer-with-a-loser | Fetched entries outlive a view change: 6 of 12 runs failed, now 0 of 18. The simulator suite passed and kills two mutants. Not modelled. |
+| late-neighbour (the upgrade flake) | C | partly fixed | TestANeighbourThatIsOnlyLateStillGivesItsAcknowledgement | The traced cause (edits) is fixed. The refused READS were not reproduced, and one "catching up to rejoin" is untraced. The upgrade tests were not rerun after the fix. |
+| loan-1 | C | fixed | TestAHealedSiteHasTheTextBeforeItsCopyAndKeepsItIfItIsCutOffAgain | Watches, searches and lists give the earlier text, marked stale, which can be older than a plain read. Script exits 0; control not run. |
+| loan-2 | C | fixed | TestTheWaitForALoanCountsAgainstAReadsPatience | The test holds the replica's half. |
+| ledger-1 | B | partly fixed | TestAPasteIsPacedOnlyWhileItsLineTrickles, TestOnlyAPayloadThatIsNotArrivingIsAskedOfTheThirdSite, TestAConnectionThatIsOpenedBehindAQueueKnowsOfIt | One paste at 1 Mbit/s takes 21 to 31 s (script OK; control not run). The rest is lines-1. |
+| lines-1 | B | open | TestBugPastesOfMiddleSizeHoldUpAllElseOnANarrowLine | Edits under 256 KB are not paced; a cut can pass for loss; 0.5 Mbit/s jams. No fix tried. Journal: ledger-1.md. |
+| lines-3 | C | fixed | TestASiteIsHeardUntilItsLongerRouteCouldHaveBroughtAnAnswer | From K33's fix. Script, --stop and control are OK. |
+| slow-ledger (ChargesOp) | C | fixed | TestALedgerIsAnsweredInTimeThoughEachOfItsStepsIsSlow | Begun or refused in 4 s; it took 8.4. |
+| known-31 | B | partly fixed | TestAnIndexKeepsUpWithAFloodWithoutAnySpareTime; the mark stays | A whole job waits for no spare time. Starved cores can still be outrun. Not tried on real processes. |
+| known-32 | B | open | its mark | Argued in journal/bugs/known-32.md that a text never copied has no fix; needs an independent check. The sealed restart could be fixed, and was not. |
+| stalls-4 | C | partly fixed, as before | its marks | TLS, 3.67M behind, 25 MB/s, quiet cores. Worst plain read 2.4 s. Own copy 5.1 to 15.9 s. After a HEAL (one run, not three) edits and watches waited 15.7 s; after starts (three) at most 2.7 s. Not traced. |
+| K33 | C | partly fixed | TestBugMessagesWaitBehindALinksFirstLosses | The rest now has a mark and a README row. |
+| K32, F3, L11, W13, rest of K35 | C | open | K35's mark | Not worked on. |
+
+**Changed tests**
+
+- TestLargeMessageIsSpreadOverBulkConnections: no preset. An independent check calls it still weaker than 0.3's (one more round trip, a link of 240 ms, answers timed by the test).
+- known-31's marked test became TestAnIndexKeepsUp..., body unchanged. The mark is on a new body, whose jobs are starved.
+- limitLineTo also counts bytes; mend_test.go: one callback's signature.
+
+**Noticed and left**
+
+- Seen failing without the fix: the paste test, TestEntriesThatWereFetched..., the scenario (by mutant), the ledger test, the index test, and the lines-3 test.
+- NOT seen failing: the inbox's unit test, the late neighbour's, loan-1's additions, loan-2's, and ledger-1's three.
+- Not run: make lint, -race, the long tests but three, and the simulator suite after lines-3 and known-31.
+- VeryNarrowLine once sent 15.47 MB of the 15.6 allowed, on crowded cores.
+
+## Moved changes and the edges of a turn
+
+| name | rank | state | tests | what holds, or is left |
+| --- | --- | --- | --- | --- |
+| weakened tests | | fixed | playFiveRounds, TestTurnsByOutsideTools, TestByOutsideTools | No skip at all (834, 1233, 2574 and 542 pass); `nasty` plays two rounds; a note's number is counted from the file. |
+| short-row-1 (new), turns-10 | A | fixed | TestARowThatStopsShortKeepsItsCellsInTheirColumns | A short row keeps its columns, or their move of its cells is a notice. This was "merged cells of tall". |
+| displaced-1 (refused turns) | C | partly fixed | TestTheirChangesGoOutUndecidedInAClauseThatWeMoved, TestTheirDeletionOfARowThatWeHaveWrittenInGoesOutUndecided, TestAReferenceThatTheirDeletionOfARowCarriesAlongStaysOne, TestTheirInsertionInAMovedClauseByOutsideTools; TestBugATurnCannotShowTheirNewRowInATableThatWeMoved | 11 of 99,987 turns are refused (2 of 33,327 ordinary ones), where 1.2% were. Their new row in a table that we moved still gets 409. |
+| turns-3 (from that fix) | A | open | TestBugRejectingOnlyOurMoveInLibreOfficeLeavesTheirInsertionTwice | In LibreOffice, rejecting only our move leaves their word twice. displaced-1.md argues that no file is right there in all three ways; not checked independently. |
+| turns-14 | C | fixed | TestTheirCommentOnTheirInsertionFollowsAClauseThatWeMoved | In the file. Here its empty range stays at the old place. |
+| turn-edges-1 | A | partly fixed | TestTheDealsThatOnceBrokeALawKeepThemAll, TestARowThatIsLeftWithOnlyCellsThatTheyDeleteGoesWithThem; TestBugAFewRandomDealsBreakALaw | 22 of its 23 seeds pass, with all that had wrong text. Final code, fresh seeds: **8 of 20,000** deals break a law, 3 with a wrong result (402971 a row, 403117 a note, 405060 a blank line; untraced). Before the last two commits: 14 of 30,000, of which 3 were then fixed; 325726 (old) breaks a law of the sent file, and 327017 (relisted change) may be from our fix. 5 of 290,600 suggestions were coarse. |
+| deals-7 | C | fixed | TestTheirNewRowIsOutdatedOnceWeDeleteOneOfItsColumns | The row is outdated, in either order. |
+| papers-4 | C | fixed | TestRejectingOurChangeOfRowsBringsTheirSpansBack | A turn tracks a cell's place in a span. |
+| papers-9 | C | fixed | TestTheirCommentGoesBackOnTheWordsThatItWasAbout | The comment is on the struck words (and on those that replace them). |
+| both-deleted-1 (the nil crash) | A | fixed | TestTheirFormattingIsFoundBehindWordsThatBothSidesDeleted | Traced. It also lost formatting of theirs. |
+| a turn whose check failed | | fixed, untested | none | It is refused. No deal reaches that, and we could not stage it. |
+| K10 | C | fixed by listing | TestLinesThatCouldBeANewFirstRowAreListed | Lines at a table's start that would just fill rows are listed as `in_cell`. |
+| needless notices | C | open | none (counted) | Sorted in needless-notices.md; none is removed. |
+| the rest of K11 | C | open | none | Not worked on. Those cases are listed, as before. |
+
+**Changed tests**
+
+- playFiveRounds: no skip. turns_tools_test: two rounds; LibreOffice's own changes are demanded for each. tools_test: own count of marks. (An independent check read the first and last.)
+- TestRandomDealsBreakNoLaw: at most 1 turn in 1,000 may be refused (was 1 + 5%), and none for the old seeds.
+- TestATurnSaysWhichUndecidedChangesItWouldReject and TestATurnNamesTheirDeletionOfARowThatWeHaveWrittenIn demanded the refusals. They now demand that the change goes out and comes back undecided; the first keeps a refusal (a moved table).
+- TestANoteThatGoesOutAsOursHasNoUndecidedWordsOfTheirs is TestTheirUndecidedWordsStayTheirsInANoteThatGoesOutAsOurs: their words are in the note under their name, and accepting ours does not give them.
+- TestTheirChangeToWordsThatWeJoinedToACellCanBeAccepted: the change now includes their still pending deletion of the cell, and is really accepted and judged.
+- api TestDecisionsOutlastFurtherFilesAndReverts/moved demanded the 409. It now demands 201, the same ID after the file returns, and the right text. No API test has that 409 any more.
+
+**Noticed and left**
+
+- The scripts of deals-7, papers-4, papers-9, turns-10 and turns-14 exit 0, with their controls.
+- **Word was not tried.** Our `w:moveTo` has no ranges and no `w:moveFrom`. LibreOffice opens it. pandoc drops the nested insertion when it accepts.
+- Seen failing first: the tests of short-row-1, papers-9, both-deleted-1, K10, the carried reference, and the seeds. Not seen failing in their final form: those of the moved clause, the written-in row, deals-7 and papers-4 (their predecessors showed the bugs), turns-10 and turns-14 (the tester's scripts did), and TestTheirEmptyCellIsNotTakenForOurs.
+- `make word` (20 seeds) will fail: adeu seed 19, bonterms seed 9 and powertools-complicated seed 18 meet a notice that playFiveRounds does not expect. We did not run those on 0c63669d.
+- `-turn-seeds 300` on nasty: 206 (an outdated change for a nested table that ends the text) and 292 (an imported row gets a new ID). Both fail on 0c63669d too.
+- A table made within a link leaves a field marker in our inserted row.
+- The random runs used smaller buffers and no compression, and call the packages, not nodes.
+
+## Doubtful replies, typed references and settlements
+
+| name | rank | state | tests | what holds, or is left |
+| --- | --- | --- | --- | --- |
+| papers-11 | A | partly fixed | TestOnlyTheCommentsOfAFileThatHasWhatWasSentGoOut, TestReviewAcrossRealSites/in-doubt | An unmarked file's comments are `in_doubt` and internal, unless it has most of our paragraphs, a comment of this negotiation, or a dated change of ours. Left: another deal's file with most of our paragraphs. "Most" is a guess. |
+| turns-1 | A | fixed (our papers-11 fix caused it) | TestTheCommentsOfAnUnmarkedReplyWithAnUntrackedChangeGoOut | See above. An unmarked reply that changes half our paragraphs untracked, and has nothing else of ours, still needs a person. |
+| K5 | A | partly fixed | its mark stays | Such a file is still taken, and its words go out as their wording. |
+| K8 | A | fixed | TestATypedReferenceIsListedHoweverItWasWritten | Plain, guarded and suggested edits record the meaning at their base. In a 3 MB Word file a plain plan takes 31 µs (was 18), and 26 ms for the first citing of a number, or each citing of one that no clause has. One that names no clause when typed gets its meaning at the next turn. |
+| moved-format-1 | A | fixed | TestFormattingThatAMoveHadNotSeenIsKeptOrListed | Listed as `unseen`. A sentence that is cut in one edit and pasted in another is no move. |
+| deal-10 (0.3's numbers) | A | fixed | TestANumberThatTheyTypedForAnEarlierBuildIsListedOnceItsClauseMoves | Listed as `unjudged`, unless a stored file shows that Word wrote it. Both cases ran on nodes upgraded from 0.3; the ops part has no test in the suite. |
+| deal-14 | A | fixed | TestAMovedNoteKeepsTheMarkOfAnotherNote, TestTheirNewNoteKeepsTheNumbersOfItsList, TestTheMarkOfANewNoteWithinAnotherIsListed | Kept, or a notice. |
+| K1 | A | fixed | TestAnotherEditorsChangeToATabOrABorderIsListed | No new notice on 15 files that LibreOffice saved. Borders that a banded table style gives still pass between two editors (in the docs' table). |
+| day of saving | A | partly fixed | TestAFileNameOrADateOfAnotherDayIsOneNoticeWithBothValues | Both examples are notices. In a date that is not English any word still passes for the month, as an existing test demands (in the docs). |
+| a retry's `to_check` | C | no bug | none | The OpenAPI of 8f8b22d4 says "may be absent for a duplicate". api.md now does too. |
+| K13 | A | fixed, within a bound | TestAfterARaceTheHistoryNamesJustTheRivalsThatAMergeWouldHave, TestTheHistoryMissesNoRivalInARace | Exactly a merge's rivals in 15,000 histories each. A race over 100,000 edits after the base, or a suggestion with no base, is still judged by the index; no marked test for that. |
+| known-8 | A | fixed while the ends' pins exist | TestTheMiddleOfAnInsertionThatWasAcceptedInFormat8HasTheMarkOnceBothEndsAreGone | The imported file tells. Left, with no marked test: both ends gone before 0.3 converted it. The reading of the file in ops/docs has no test. |
+| known-18 | A | open | its mark | Not attempted; the journal says what it needs. |
+| outside-3 | C | partly fixed | TestAClauseThatAFieldNumbersByAListHasALabel; TestBugAFieldThatCountsWithTheParagraphsListGivesNoLabel | LISTNUM's three own lists. Not compared with Word. |
+| K9 | C | partly fixed | TestLabelsAreSpelledOutInTheirLanguage; TestBugAHighLabelInAnotherScriptIsDecimal | Seven more formats, from our own knowledge and compared with no editor. Left: high numbers. |
+| desk-2, desk-10 | A | fixed | TestASettlementBringsBackTheStructureOfItsWords | The server's settlement brings the structure back, in one edit, for every client. With expired history it is only words, and the page no longer asks first. |
+| desk-11 | C | fixed | kept.test.ts | Compare lists afresh. |
+| desk-12 | A | fixed | TestWhatAPersonRemovedIsListedIfItComesBackWithItsWords | Listed as `removed`. Not done: a guarded move that undoes a `place`. |
+| desk-14 | A | partly fixed | TestFormattingThatARewriteHadNotSeenIsKeptOrListed; TestBugAPlainRewriteDropsFormattingThatIsOnItsWayFromAnotherSite | Kept if the site had seen the formatting, listed if it had seen the rewrite. Left: two sites at once. |
+| ledger-2 | A | open | TestBugADearerCopyTakesTheIDFromARowThatWasShown | Nothing built. An independent check found no impossibility for the fresh ledger: waiting for Stable is left to try. |
+| ledger-3 | C | fixed | TestAnErasureEndsItsHoldsThoughItsClientHangsUp | Each node ends erased documents' holds every 2 s. |
+| turns-4, turns-5 | C | fixed (our K8 fix caused them) | TestAReferenceThatWasCorrectedOrRightlyTypedIsNotListed | Cost: a real redirection to the next clause, followed by a renumbering that compensates, is unlisted. |
+| turns-7 | C | fixed | TestACounterToAnOrdinalNeedNotBeRefused | No 422 for a counter to an ordinal. |
+| turns-8, turns-12 | C | fixed | new cases in the tests of dates and borders | Today's date passes; a diagonal border is listed. |
+| turns-11 | C | fixed (our moved-format-1 fix caused it) | TestFormattingIsListedOnlyIfItsOwnWordsWereMoved | Only formatting of the moved words is listed. |
+| turns-13 | C | fixed | TestAMovedNoteKeepsTheMarkOfANoteThatWeHaveReworded | Its script was not rerun. |
+| turns-2 | A | open | TestBugANewNoteIsNumberedAfterThoseBelowIt | Not attempted. |
+| turns-6 | C | open | TestBugASuggestionsReferenceToItsOwnNewClauseGoesOutOfDateUnlisted | Not attempted; a rest of K8. |
+| turns-9 | C | open | TestBugAMoveOfARetypedLineOfPlainTextDropsFormattingUnlisted | Not attempted; a rest of moved-format-1. A move by plain patches is not listed either. |
+| aims-1 | A | fixed (our desk-2 fix caused it) | TestASettlementKeepsWhatItsWordsWereGivenDuringTheConflict | Choosing the original itself still resets later formatting. |
+| aims-9 | A | fixed (our desk-2 fix caused it) | TestASettlementsNewFigureIsNotFormattedLikeAnEqualOneElsewhere | New words that only rivals have still take the look of their first occurrence there. |
+| aims-8 | A | open | TestBugARewriteAcrossALinesEndDropsItsUnseenStyle | Not attempted; a rest of desk-14. |
+
+**Changed tests**
+
+- TestTheHistoryMissesNoEditThatTookEffectBesideASuggestion is replaced by TestAfterARaceTheHistoryNamesJustTheRivalsThatAMergeWouldHave. It compared with a history without races, and so demanded K13's innocent rivals. Same seeds; it now demands exactly a real merge's.
+- TestTheHistoryMissesNoRivalInARace also forbids extra names (it takes in K13's marked test). Stricter.
+- TestANumberThatWordUpdatedForAnEarlierBuildGoesOnFollowingItsClause: its empty list is now the one after the stored reply has been asked, as a node gives it. The numbers in each edition are checked as before.
+- TestWhatAnEditorComputesIsNoChange: "Sept. 2027" in January became "Jan. 2027". TestADateOfTheDayOfSavingIsNoChangeInAnyLanguage: the date sent before "14 stycznia 2027" is Polish, not English. Both old inputs are now notices.
+
+**Noticed and left**
+
+- Seen to fail without the fix: papers-11's unit test, K8's and desk-2's. The marked tests of moved-format-1, deal-10, deal-14, K1, K13, known-8, K9 and outside-3 stood for theirs; we did not rerun their successors without the fix. Not run without it either: the tests of the dates, turns-1, desk-11, -12, -14 and ledger-3.
+- Scripts that exit 0, with their controls: papers-11, turns-1, rescue-7, desk-2, -10, -11, -12, -14, ledger-3 (also `--kill`), turns-4, -5, -7, -8, -11, -12, aims-1; aims-9 without its control. The tests of the turns and aims finds were not run without their fixes.
+- Differing copies of one edit converge: TestCopiesOfARewriteThatSawOtherFormattingConverge, TestCopiesOfFormattingThatSawOtherRewritesConverge. The simulator has no formatting, so it shows nothing about them. An independent check ran 216 real races, also with a 0.3 node.
+- Not run: `-race`, the tag `long`, conformance, Word itself. Ten browser files passed at 15:34.
+- All typed references with one number share a record, so a new, right "clause 2" is listed if an earlier "clause 2" went out of date and was deleted, not corrected. Plain edits now make such records too.
+- A plain edit that records a reference, and a move in plain text, show as changes of structure in a watch and in the history.
+- Not timed: the settlement's reading of the history, and desk-14's comparisons.
+- No browser test has the Share button of a comment in doubt, or the three new cards of To check.
+- The whole docx suite hit go test's 10 minutes on our three cores, with no failure until then. We stopped the whole api suite unfinished. Both last ran whole at 14:52. `make lint`, core/structure and the simulator's seeds passed just before the last two commits.
+- A tester says that outside-tools.md still has "plays one round".
 
 ## Not worked on
 

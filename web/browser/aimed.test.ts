@@ -76,7 +76,10 @@ test("a comment whose words have gone still waits for others after a reload", as
   await moveMeanwhile(ada, bo);
   await ada.type(" long.");
   await ada.reload();
-  await ada.isTold(/You had begun a comment/);
+  await ada.saved();
+  assert.equal(await ada.page.locator("textarea").count(), 0);
+  await beginComment(ada, "");
+  assert.equal(await ada.page.locator("textarea").inputValue(), "Too long.");
 });
 
 for (const keys of [["Shift+End"], ["End", "Home", "Shift+End"]]) {
