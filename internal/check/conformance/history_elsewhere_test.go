@@ -16,7 +16,7 @@ func TestASiteWhoseHistoryIsNotReadyAsksAnother(t *testing.T) {
 	build := labtest.PlantAll(t,
 		labtest.Change{File: "core/service/history.go", From: copied, To: copied + "if s.config.Site == 0 { past = nil }\n"},
 		labtest.Change{File: "core/service/service.go", From: indexed, To: "if config.Site == 1 { config.History.JobEdits = 0 }\n" + indexed},
-		labtest.Change{File: "core/history/keeper.go", From: "	return d.needsReplay() && d.lacking()", To: "return k.config.Tuning.JobEdits == 0 || d.needsReplay() && d.lacking()"},
+		labtest.Change{File: "core/history/keeper.go", From: "	return d.needsReplay() && d.lacking() > uint64(", To: "return k.config.Tuning.JobEdits == 0 || d.needsReplay() && d.lacking() > uint64("},
 	)
 	c, _, _ := start(t, lab.Config{Binary: build(t), Delays: &lab.Delays{}})
 	for _, n := range c.Nodes {
