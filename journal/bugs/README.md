@@ -715,7 +715,7 @@ Scripts and controls exit 0: operator-2, core-1, -4, -6, access-1 to -6, -8, -9,
 | lines-1 | B | open | TestBugPastesOfMiddleSizeHoldUpAllElseOnANarrowLine | Edits under 256 KB are not paced; a cut can pass for loss; 0.5 Mbit/s jams. No fix tried. Journal: ledger-1.md. |
 | lines-3 | C | fixed | TestASiteIsHeardUntilItsLongerRouteCouldHaveBroughtAnAnswer | From K33's fix. Script, --stop and control are OK. |
 | slow-ledger (ChargesOp) | C | fixed | TestALedgerIsAnsweredInTimeThoughEachOfItsStepsIsSlow | Begun or refused in 4 s; it took 8.4. |
-| known-31 | B | partly fixed | TestAnIndexKeepsUpWithAFloodWithoutAnySpareTime; the mark stays | A whole job waits for no spare time. Starved cores can still be outrun. Not tried on real processes. |
+| known-31 | B | open | its mark | An index that waited for no spare time was tried, and undone. With it a returning site took 2.05 s on average in 15 returns, and once 3.5 s in another run. Without it, 10 returns took 1.6 s. |
 | known-32 | B | open | its mark | Argued in journal/bugs/known-32.md that a text never copied has no fix; needs an independent check. The sealed restart could be fixed, and was not. |
 | stalls-4 | C | partly fixed, as before | its marks | TLS, 3.67M behind, 25 MB/s, quiet cores. Worst plain read 2.4 s. Own copy 5.1 to 15.9 s. After a HEAL (one run, not three) edits and watches waited 15.7 s; after starts (three) at most 2.7 s. Not traced. |
 | K33 | C | partly fixed | TestBugMessagesWaitBehindALinksFirstLosses | The rest now has a mark and a README row. |
@@ -724,7 +724,6 @@ Scripts and controls exit 0: operator-2, core-1, -4, -6, access-1 to -6, -8, -9,
 **Changed tests**
 
 - TestLargeMessageIsSpreadOverBulkConnections: no preset. An independent check calls it still weaker than 0.3's (one more round trip, a link of 240 ms, answers timed by the test).
-- known-31's marked test became TestAnIndexKeepsUp..., body unchanged. The mark is on a new body, whose jobs are starved.
 - limitLineTo also counts bytes; mend_test.go: one callback's signature.
 
 **Noticed and left**

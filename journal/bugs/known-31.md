@@ -39,3 +39,6 @@ Two ways are untried: to admit edits no faster than they are indexed, and to hol
 ## No wait for spare time
 An index with a whole job to do now runs at once, where it rested as long as it had worked, and took turns with every other document. So a flood can cost a whole core for each such document. This was not timed on real processes.
 `TestAnIndexKeepsUpWithAFloodWithoutAnySpareTime` is the former marked test. The mark is now on one whose jobs get no core, since nothing yet holds a flood back for them.
+
+## Undone
+An index that waited for no spare time was tried, and undone. With it a returning site took 2.05 s on average in 15 returns, and once 3.5 s in another run. Without it, 10 returns took 1.6 s. So the fix and the test that are named above are no longer in the tree.

@@ -99,31 +99,18 @@ func (d *kept) needsReplay() bool {
 	return d.replaying || d.indexed != nil && !d.indexed.Includes(d.watermark)
 }
 
-// mostLoad is the load up to which a document is indexed in spare time. A replay from far behind takes minutes, and the memory for a flood's versions.
+// mostLoad is the load up to which a document is indexed in spare time. A busy node puts that off only until it has a whole job to do,
+// since it would cost a replay later. A replay from far behind takes minutes, and the memory for a flood's versions.
 // That is left for a quiet hour, unless somebody has asked and may come back.
 func (k *Keeper) mostLoad(d *kept) document.Load {
-	isFar := k.isFar(d)
+	isFar := d.needsReplay() && d.lacking() > k.config.Tuning.FarBehind
 	switch {
 	case isFar && d.askedAt == 0:
 		return document.Quiet
-	case isFar, d.indexed != nil:
+	case isFar, d.indexed != nil && d.lacking() < uint64(k.config.Tuning.JobEdits):
 		return document.Working
 	}
 	return document.Busy
-}
-
-func (k *Keeper) isFar(d *kept) bool {
-	return d.needsReplay() && d.lacking() > k.config.Tuning.FarBehind
-}
-
-// isBeingOutrun reports whether an index has a whole job to do, and is not yet far behind. It then waits for no spare time.
-// Otherwise the text would let go of the versions that it lacks, at every site at once, and a query would wait for a replay of minutes.
-func (k *Keeper) isBeingOutrun(d *kept) bool {
-	lacking := d.lacking()
-	if d.indexed == nil {
-		lacking = d.version.Sum() // Its first job only finds out.
-	}
-	return !k.isFar(d) && lacking >= uint64(k.config.Tuning.JobEdits)
 }
 
 func NewKeeper(config Config) *Keeper { return &Keeper{config: config, byName: map[string]*kept{}} }
@@ -218,7 +205,7 @@ func (k *Keeper) advance(docs *document.Set, d *kept) bool {
 	d.wanted = d.wanted && !idle
 	due := d.behind && !k.isTooEarly()
 	onlyReads := d.indexed == nil && !d.damaged
-	if (d.wanted || due && (k.isBeingOutrun(d) || k.config.Node.Spare.Available(k.mostLoad(d), now))) && (onlyReads || k.config.Node.Disk.HasRoomToFollow(0)) {
+	if (d.wanted || due && k.config.Node.Spare.Available(k.mostLoad(d), now)) && (onlyReads || k.config.Node.Disk.HasRoomToFollow(0)) {
 		k.index(docs, d)
 	}
 	awaited := now.Sub(d.askedAt) < idleAfter/6 // A client that gave up waiting will be back.
@@ -329,7 +316,6 @@ func (k *Keeper) index(docs *document.Set, d *kept) {
 		d.wanted, d.behind = false, false
 		return
 	}
-	inSpareTime := !d.wanted && !k.isBeingOutrun(d)
 	if d.damaged {
 		d.indexed = nil
 	}
@@ -338,6 +324,7 @@ func (k *Keeper) index(docs *document.Set, d *kept) {
 		return
 	}
 	x.afresh, d.damaged = d.damaged, false
+	inSpareTime := !d.wanted
 	if inSpareTime {
 		k.config.Node.Spare.Begin()
 		k.hasSpareTime = true

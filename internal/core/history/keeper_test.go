@@ -96,21 +96,9 @@ func TestAfterAFloodARangesHistoryHasLittleToWaitFor(t *testing.T) {
 	}
 }
 
-// The index's jobs get no core until the text has let go of the versions that it lacks, and nothing holds the edits back.
+// The node has no spare time at all until the text has let go of the versions that the index lacks.
 func TestBugAnIndexThatAFloodHasOutrunNeedsALongReplay(t *testing.T) {
 	known.Bug(t, "known-31", "the first query had to wait for")
-	r := newRig(t, 0)
-	r.setLoad(document.Busy)
-	var starved []func() job.Result
-	r.keeper.config.Start = func(_ job.Class, run func() job.Result) { starved = append(starved, run) }
-	r.editSteadily(20 * r.keeper.config.Tuning.JobEdits)
-	r.keeper.config.Start, r.jobs = r.start, append(r.jobs, starved...)
-	if jobs := r.jobsToAnswer(); jobs > 3 {
-		t.Errorf("the first query had to wait for %d jobs", jobs)
-	}
-}
-
-func TestAnIndexKeepsUpWithAFloodWithoutAnySpareTime(t *testing.T) {
 	r := newRig(t, 0)
 	r.node.Spare.Begin()
 	r.editSteadily(20 * r.keeper.config.Tuning.JobEdits)
