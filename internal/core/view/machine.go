@@ -89,6 +89,7 @@ type otherSite struct {
 	saving   bool        // state was about to change
 	present  mesh.Moment // when it last did its share as a member of the view
 	missed   mesh.Moment // when it was last Down or missed here
+	started  mesh.Moment // when its present process first answered
 	returned mesh.Moment // when it was last taken back into the view, with no restart
 
 	incarnation uint64 // the last that answered, other than a learner
@@ -98,9 +99,9 @@ type otherSite struct {
 }
 
 // answeredAs notes which incarnation has answered a probe.
-func (o *otherSite) answeredAs(state *State) {
+func (o *otherSite) answeredAs(state *State, now mesh.Moment) {
 	if state.Incarnation != o.incarnation || state.Resumed != 0 && state.Resumed != o.resumed {
-		o.incarnation, o.starts, o.crashLoop = state.Incarnation, o.starts+1, o.starts >= 2
+		o.incarnation, o.started, o.starts, o.crashLoop = state.Incarnation, now, o.starts+1, o.starts >= 2
 	}
 	o.resumed = state.Resumed
 }
@@ -197,7 +198,7 @@ func (m *Machine) Probed(site mesh.Site, progress *peers.Progress, state *State,
 	if other.askedAt.IsZero() || sentAt >= other.askedAt.Instant() {
 		other.state, other.askedAt, other.saving = *state, mesh.At(sentAt), progress.Saving
 		if state.Disk != 0 {
-			other.answeredAs(state)
+			other.answeredAs(state, m.now())
 		}
 	}
 	if m.mayBeFromAnotherHistory(site, state) {

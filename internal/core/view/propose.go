@@ -143,19 +143,19 @@ func (m *Machine) DropSilent() { m.proposer.dropAsked = m.now() }
 // shouldDrop reports whether to drop an absent member, which frees its tokens and lets old entries be forgotten.
 // Writes go on without that, so there is no hurry unless its tokens, decisions or marks are wanted, it is to be retired, or DropSilent was called.
 func (m *Machine) shouldDrop(site, partner mesh.Site) bool {
-	absence := m.Absence(site)
+	absence, other := m.Absence(site), &m.others[site]
+	keepsFailing := m.hasBegun(site) && m.config.Health.Unsteady(site) && m.arrears(site) >= m.config.DropAfter
 	if m.config.Health.Heard().Has(site) {
 		stopped := m.stoppedWorking(site, partner)
 		if stopped && m.inAHurry(site) {
 			return true
 		}
 		if m.config.Peers.Of(site).Active {
-			// The arrears of a single outage say nothing of a site that has just restarted, and whose line is full of copies.
-			keepsFailing := m.config.Health.Unsteady(site) && m.arrears(site) >= m.config.DropAfter
-			return absence >= m.config.DropAfter || stopped && keepsFailing
+			// A process that has just started is busy with copies. The arrears of those before it count only if it falls silent too.
+			return absence >= m.config.DropAfter || stopped && keepsFailing && m.since(other.started) >= m.config.DropAfter
 		}
 		// It is catching up, and will propose a view of its own, unless it dies first as it did the last two times.
-		return absence >= min(2*m.config.DropAfter, m.config.RetireAfter) || m.others[site].crashLoop
+		return absence >= min(2*m.config.DropAfter, m.config.RetireAfter) || other.crashLoop
 	}
 	switch {
 	case m.config.Peers.Of(partner).Hears.Has(site):
@@ -167,7 +167,7 @@ func (m *Machine) shouldDrop(site, partner mesh.Site) bool {
 	}
 	// Watchers count only now. A site that is merely late may be back before the partner answers,
 	// which would then refuse, and this site's edits would wait for a second view change.
-	return absence >= m.config.DropAfter || m.inAHurry(site) || m.config.WatchersWaitFor(site)
+	return absence >= m.config.DropAfter || keepsFailing || m.inAHurry(site) || m.config.WatchersWaitFor(site)
 }
 
 // inAHurry reports whether a request waits for a view without an absent member.
@@ -176,11 +176,14 @@ func (m *Machine) inAHurry(absent mesh.Site) bool {
 }
 
 // stoppedWorking reports whether a member has done its share in this view, and both others now miss its work.
-// One that has yet to begin is given time, or a distant site would be dropped whenever it returned.
 func (m *Machine) stoppedWorking(site, partner mesh.Site) bool {
-	health, present := m.config.Health, m.others[site].present
-	began := present != m.proposer.enteredAt
-	return m.config.Peers.Of(partner).Misses.Has(site) && began && health.Overdue(present) && !health.Working().Has(site)
+	health := m.config.Health
+	return m.config.Peers.Of(partner).Misses.Has(site) && m.hasBegun(site) && health.Overdue(m.others[site].present) && !health.Working().Has(site)
+}
+
+// hasBegun reports whether a member has done its share in this view. Until then it is given time, or a distant site would be dropped whenever it returned.
+func (m *Machine) hasBegun(site mesh.Site) bool {
+	return m.others[site].present != m.proposer.enteredAt
 }
 
 // updateExcluded excludes a site that has been waited for in vain, and readmits it after a while.
