@@ -803,10 +803,10 @@ Scripts and controls exit 0: operator-2, core-1, -4, -6, access-1 to -6, -8, -9,
 | turns-13 | C | fixed | TestAMovedNoteKeepsTheMarkOfANoteThatWeHaveReworded | Its script was not rerun. |
 | turns-2 | A | open | TestBugANewNoteIsNumberedAfterThoseBelowIt | Not attempted. |
 | turns-6 | C | open | TestBugASuggestionsReferenceToItsOwnNewClauseGoesOutOfDateUnlisted | Not attempted; a rest of K8. |
-| turns-9 | C | open | TestBugAMoveOfARetypedLineOfPlainTextDropsFormattingUnlisted | Not attempted; a rest of moved-format-1. A move by plain patches is not listed either. |
+| turns-9 | C | partly fixed | TestFormattingOfALineThatWasRetypedAndMovedIsListed; TestBugAMoveOfARetypedLineOfPlainTextDropsFormattingUnlisted | Listed, or kept by plain patches, if either site had seen the other edit. Left: two sites at once. |
 | aims-1 | A | fixed (our desk-2 fix caused it) | TestASettlementKeepsWhatItsWordsWereGivenDuringTheConflict | Choosing the original itself still resets later formatting. |
 | aims-9 | A | fixed (our desk-2 fix caused it) | TestASettlementsNewFigureIsNotFormattedLikeAnEqualOneElsewhere | New words that only rivals have still take the look of their first occurrence there. |
-| aims-8 | A | open | TestBugARewriteAcrossALinesEndDropsItsUnseenStyle | Not attempted; a rest of desk-14. |
+| aims-8 | A | fixed | TestAStyleThatARewriteHadNotSeenIsKeptOrListed; TestWhatOneSiteTakesBesideARewriteIsKeptOrListed | Kept if the site had seen the style, listed if it had seen the rewrite. Two sites at once is desk-14. |
 
 **Changed tests**
 

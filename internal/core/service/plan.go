@@ -19,7 +19,7 @@ import (
 // planning is the work of giving a plain edit the structure that it leaves, which only its base can tell: see package rewrite.
 type planning struct {
 	accepts     *review.Suggestion // that a decision applies, which plans it in its own way
-	reformatted stored.Reformatted
+	reformatted *stored.Reformatted
 	begun       bool
 	isEarly     bool         // it began before the document had been converted
 	long        bool         // it is done in a job, and its payer was charged beforehand

@@ -35,6 +35,8 @@ type Sheet struct {
 	source Source
 	pins   pinIndex
 	shown  func(text.Look) text.Look // see Plan.Showing
+
+	foreseen []FirstMark // see Foreseeing
 }
 
 // Open reads nothing yet.

@@ -29,9 +29,14 @@ func (d *Doc) RunsAsOf(at, later mesh.Vector, from, to int) iter.Seq[Run] {
 
 // Runs is as for a Doc.
 func (f *Frozen) Runs(at mesh.Vector, from, to int) iter.Seq[Run] {
+	return f.RunsAsOf(at, at, from, to)
+}
+
+// RunsAsOf is as for a Doc.
+func (f *Frozen) RunsAsOf(at, later mesh.Vector, from, to int) iter.Seq[Run] {
 	return func(yield func(Run) bool) {
 		f := f.holding(at)
-		q := runQuery{metadata: &f.metadata, version: versionSetOf(at), painted: at, at: max(from, 0), to: to, yield: yield}
+		q := runQuery{metadata: &f.metadata, version: versionSetOf(at), painted: later, at: max(from, 0), to: to, yield: yield}
 		for l, start := range f.between(&q.version, q.at, to) {
 			if !q.read(l, start) {
 				return

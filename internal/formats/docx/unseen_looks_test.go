@@ -178,8 +178,7 @@ func (o opened) wantOneStructure(seed uint64) {
 	}
 }
 
-func TestBugARewriteAcrossALinesEndDropsItsUnseenStyle(t *testing.T) {
-	known.Bug(t, "aims-8", "whether it is centred, or listed: got false")
+func TestARewriteAcrossALinesEndKeepsItsUnseenStyle(t *testing.T) {
 	const words = "Fees are due.\nSigned."
 	o := open(t, bodyFile(para()))
 	o.sites = start(text.Edit{Patches: []text.Patch{{Insert: "First.\n" + words + "\n"}}})

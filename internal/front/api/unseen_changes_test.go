@@ -18,6 +18,13 @@ func (r *rig) newCap(name, operations string) noted {
 	return d
 }
 
+// newPlainCap has lines with no IDs.
+func (r *rig) newPlainCap(name string) noted {
+	d := noted{rig: r, path: "/v1/docs/" + name}
+	d.base = d.send("/edits", "ann:1", d.want("PUT "+d.path, "", 201).version(), fmt.Sprintf(`"patches":[{"at":0,"insert":%q}]`, capClause+"Signed.\n"), 200)
+	return d
+}
+
 func TestFormattingThatARewriteHadNotSeenIsKeptOrListed(t *testing.T) {
 	t.Parallel()
 	r := startQuickSites(t).of(t)[0]
@@ -65,5 +72,41 @@ func TestWhatAPersonRemovedIsListedIfItComesBackWithItsWords(t *testing.T) {
 			d.want("GET "+d.path+"/to-check?at="+now, "", 200, `"items":[]`)
 			d.want("GET "+d.path+"/structure?at="+now, "", 200, id)
 		}
+	}
+}
+
+func TestAStyleThatARewriteHadNotSeenIsKeptOrListed(t *testing.T) {
+	t.Parallel()
+	r := startQuickSites(t).of(t)[0]
+	const number, rewrite = `"operations":[{"op":"paragraph","from":0,"to":0,"set":{"style":"Heading1","list":"decimal"}}]`, `"old":"30 days.\nSigned.","new":"45 days.\nSigned.","mode":"merge"`
+	d := r.newPlainCap("kept")
+	d.send("/structure", "ann:2", d.base, number, 200)
+	now := d.send("/replace", "bot:1", d.base, rewrite, 200)
+	d.want("GET "+d.path+"/structure?at="+now, "", 200, `45 days.","label":"1."`, "Heading1")
+	d.want("GET "+d.path+"/to-check?at="+now, "", 200, `"items":[]`)
+	d.want("POST "+d.path+"/revert", `{"id":"ann:3","author":"bot","since":"2000-01-01T00:00:00Z"}`, 200)
+	now = d.want("POST "+d.path+"/suggestions/ann:3~1/accept", "", 200).version()
+	d.want("GET "+d.path+"/structure?at="+now, "", 200, `30 days.","label":"1."`)
+
+	d = r.newPlainCap("listed")
+	d.send("/replace", "bot:1", d.base, rewrite, 200)
+	d.want("GET "+d.path+"/to-check?at="+d.send("/structure", "ann:2", d.base, number, 200), "", 200, `"reason":"unseen"`)
+}
+
+func TestFormattingOfALineThatWasRetypedAndMovedIsListed(t *testing.T) {
+	t.Parallel()
+	r := startQuickSites(t).of(t)[0]
+	for _, when := range []string{"before", "after"} {
+		d := r.newPlainCap(when)
+		typed := d.send("/edits", "bob:1", d.base, `"patches":[{"at":29,"delete":2,"insert":"45"}]`, 200)
+		if when == "before" {
+			d.send("/structure", "ann:2", d.base, raiseSix, 200)
+		}
+		move := fmt.Sprintf(`"patches":[{"at":0,"delete":%d},{"at":%d,"copy":{"version":%q,"from":0,"to":%[1]d}}]`, len(capClause), len(capClause+"Signed.\n"), typed)
+		now := d.send("/edits", "bob:2", typed, move, 200)
+		if when == "after" {
+			now = d.send("/structure", "ann:2", d.base, raiseSix, 200)
+		}
+		d.want("GET "+d.path+"/to-check?at="+now, "", 200, `"reason":"unseen"`)
 	}
 }

@@ -2,7 +2,7 @@ package read
 
 import (
 	"fmt"
-	"iter"
+	"maps"
 	"slices"
 	"strings"
 
@@ -66,8 +66,8 @@ func racedMove(values []string) string {
 	return ""
 }
 
-// MovesAndFormatting gives the registers that a plan must write, by their keys. It may be given the patches that its site has merged since its base.
-func MovesAndFormatting(p *sheet.Plan, paints []text.Paint, since func() []text.Patch) map[string]string {
+// MovesAndFormatting gives the registers that a plan must write, by their keys. It is given those of NoteMissed.
+func MovesAndFormatting(p *sheet.Plan, paints []text.Paint, missed map[string]string) map[string]string {
 	base, values := p.Base(), map[string]string{}
 	note := func(line sheet.Paragraph, kind string, from, to int, rest string) {
 		key := looksKey(base, line)
@@ -82,12 +82,15 @@ func MovesAndFormatting(p *sheet.Plan, paints []text.Paint, since func() []text.
 		value := kind + e.String() + rest
 		if move := racedMove(base.RivalValues(key)); move != "" && p.Value(key) != "" {
 			value = raced + move
+		} else if missed[key] != "" && kind == moved {
+			value = raced + value
+		} else if missed[key] != "" {
+			value = missed[key]
 		}
 		values[key] = value
 	}
 	var last sheet.Span
-	paints = slices.DeleteFunc(slices.Clone(paints), func(paint text.Paint) bool { return !paint.Reaches || paint.Key < sheet.FirstKey })
-	for _, paint := range paints {
+	for _, paint := range FormattedBy(paints) {
 		if last.From <= paint.From && paint.To <= last.To {
 			continue
 		}
@@ -102,12 +105,7 @@ func MovesAndFormatting(p *sheet.Plan, paints []text.Paint, since func() []text.
 			}
 		}
 	}
-	if len(paints) > 0 && since != nil {
-		for at, words := range rewrittenAmong(base, paints, since()) {
-			quote, _ := sheet.CutRunes(words, longestMoved)
-			values[looksKey(base, base.ParagraphAt(at))] = raced + moved + extent{}.String() + "\n" + quote
-		}
-	}
+	maps.Copy(values, missed)
 	patches, isWritten := p.Patches(), map[string]bool{}
 	for _, patch := range patches {
 		for words := range strings.SplitSeq(patch.Insert, "\n") {
@@ -131,34 +129,8 @@ func MovesAndFormatting(p *sheet.Plan, paints []text.Paint, since func() []text.
 	return values
 }
 
-// rewrittenAmong yields the painted words that some patches have deleted and written again. A plain edit writes no register, so only this can tell.
-func rewrittenAmong(base *sheet.Sheet, paints []text.Paint, patches []text.Patch) iter.Seq2[int, string] {
-	return func(yield func(int, string) bool) {
-		for _, paint := range paints[:min(len(paints), mostCompared)] {
-			first, _ := slices.BinarySearchFunc(patches, paint.From, func(p text.Patch, at int) int { return p.At + p.Delete - 1 - at })
-			end, _ := slices.BinarySearchFunc(patches, paint.To, func(p text.Patch, at int) int { return p.At - at })
-			for _, patch := range patches[first:max(first, end)] {
-				from, to := max(paint.From, patch.At), min(paint.To, patch.At+patch.Delete)
-				if isReached := paint.From < from && to < paint.To; isReached {
-					continue
-				}
-				if words := strings.TrimSpace(base.Text(from, to)); hasAnyWordOf(patch.Insert, words) && !yield(from, words) {
-					return
-				}
-			}
-		}
-	}
-}
-
-// hasAnyWordOf looks for the first and the last, either of which may be only part of a word.
-func hasAnyWordOf(written, words string) bool {
-	all := strings.Fields(words)
-	return len(all) > 0 && (strings.Contains(written, all[0]) || strings.Contains(written, all[len(all)-1]))
-}
-
 const (
 	longestCompared = 4096   // characters of a line. A longer one counts whole
-	mostCompared    = 1000   // paints
 	longestMoved    = 40     // the characters that a register quotes
 	mostNoted       = 50_000 // lines, as many as one request may change
 )

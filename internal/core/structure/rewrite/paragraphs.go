@@ -49,6 +49,15 @@ func (c *change) keepParagraphs(p *sheet.Plan) {
 	}
 }
 
+// keepForeseen gives each heir the ID that its parent has got since the base, and so all that has been set under that.
+func (c *change) keepForeseen(p *sheet.Plan) {
+	for k, l := range c.old.lines {
+		if end := c.old.end(k); l.heir != none && (!end.isKept || c.new.tokens[end.twin].line != l.heir) {
+			p.HandOn(end.at, c.new.start(l.heir))
+		}
+	}
+}
+
 func with(mark sheet.Mark, name, value string) sheet.Mark {
 	return mark.WithProps(mark.Props().With(name, value))
 }

@@ -92,6 +92,7 @@ func follow(p *sheet.Plan, patches []text.Patch, looks []text.Look) {
 	c.keepParagraphs(p)
 	c.shapeClauses(p)
 	c.keepObjects(p)
+	c.keepForeseen(p)
 }
 
 // joinTouching also drops the patches that do nothing.

@@ -78,6 +78,7 @@ func (x *passage) handOn(p *sheet.Plan) {
 				mark = with(mark, vocab.DoubtKey, p.Edit())
 			}
 			p.SetParagraph(at, mark)
+			p.HandOn(x.old[k].To, at)
 			marked, next = end, k+1
 		}
 		at = end

@@ -1,58 +1,134 @@
 package stored
 
 import (
+	"iter"
 	"slices"
+	"strings"
 
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure/format11"
+	"quillmesh.dev/quillmesh/internal/core/structure/read"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
-// A plain edit's author sees no formatting, so the words that it writes again should have what they have now, and not what they had at its base.
+// A plain edit's author sees no formatting, so the words and lines that it writes again should have what they have now, and not what they had at its base.
 
-// Reformatted has the characters of a base that have been formatted since, in order, each with the look that it is to be taken to have.
-type Reformatted []sheet.Span
+// Reformatted has what the characters of a base have been given since, in order.
+type Reformatted struct {
+	looks     []sheet.Span // each with the look that it is to be taken to have
+	formatted []sheet.Span // the same characters, each stretch with the keys that have changed in all of it
+	marks     []sheet.FirstMark
+}
 
-// mostReformatted bounds the runs that are compared on a replica's loop.
-const mostReformatted = 8192
+// These bound what is read on a replica's loop: the runs that are compared, and the characters that are searched for a line's end.
+const mostReformatted, mostSearched = 8192, 64 << 10
 
-// ReformattedUnder looks only at the characters that some patches replace.
-func ReformattedUnder(d *text.Doc, base mesh.Vector, patches []text.Patch) Reformatted {
+// ReformattedUnder looks only at the characters that some patches may write again, and at the ends of the lines that they may split.
+// It returns nil if those are as they were.
+func ReformattedUnder(d *text.Doc, base mesh.Vector, patches []text.Patch) *Reformatted {
 	if base == d.Version() || !d.MayHaveValues() || d.MayHavePins(format11.PinKinds) && !isConverted(d, base) {
 		return nil
 	}
-	return compareLooks(d, base, patches)
-}
-
-// compareLooks stands apart because its loops' variables are allocated on entry, which an edit of plain text is spared.
-func compareLooks(d *text.Doc, base mesh.Vector, patches []text.Patch) (all Reformatted) {
-	left := mostReformatted
+	var places []sheet.Span
+	left := mostSearched
 	for _, p := range patches {
-		if p.Delete == 0 || p.Insert == "" {
-			continue
+		end := p.At + p.Delete
+		if p.Delete > 0 {
+			places = append(places, sheet.Span{From: p.At, To: end})
 		}
-		var were []text.Run
-		for run := range d.Runs(base, p.At, p.At+p.Delete) {
-			if were, left = append(were, run), left-1; left < 0 {
-				return all
-			}
-		}
-		at := p.At
-		for is := range d.RunsAsOf(base, d.Version(), p.At, p.At+p.Delete) {
-			for is.Length > 0 && len(were) > 0 {
-				was, length := were[0].Look, min(is.Length, were[0].Length)
-				if old, now := vocab.Formatting(was), vocab.Formatting(is.Look); old != now {
-					all = append(all, sheet.Span{From: at, To: at + length, Look: was[:len(was)-len(old)] + now})
-				}
-				if at, is.Length, were[0].Length = at+length, is.Length-length, were[0].Length-length; were[0].Length == 0 {
-					were = were[1:]
-				}
-			}
+		if strings.Contains(p.Insert, "\n") && left > 0 {
+			lineEnd := endOfLine(d, base, end, end+left)
+			places, left = append(places, sheet.Span{From: lineEnd, To: lineEnd + 1}), left-max(lineEnd-end, searchStep)
 		}
 	}
-	return all
+	if places == nil {
+		return nil
+	}
+	return compareLooks(d, base, places, func() *sheet.Sheet { return sheet.Live(d, d.Version()) })
+}
+
+const searchStep = 256
+
+// endOfLine gives up at a limit, or at the end of the text.
+func endOfLine(d *text.Doc, version mesh.Vector, at, limit int) int {
+	for limit = min(limit, d.Len(version)); at < limit; at += searchStep {
+		if rest, _, found := strings.Cut(d.Slice(version, at, at+searchStep), "\n"); found {
+			return at + text.CountRunes([]byte(rest))
+		}
+	}
+	return limit
+}
+
+// painted is a text.Doc or a text.Frozen.
+type painted interface {
+	Version() mesh.Vector
+	RunsAsOf(at, later mesh.Vector, from, to int) iter.Seq[text.Run]
+}
+
+// compareLooks takes places in any order, which may overlap.
+func compareLooks(d painted, base mesh.Vector, places []sheet.Span, openNewest func() *sheet.Sheet) *Reformatted {
+	var all Reformatted
+	var newest *sheet.Sheet
+	compare := func(at, length int, was, is text.Look) {
+		if was == is {
+			return
+		}
+		if old, now := vocab.Formatting(was), vocab.Formatting(is); old != now {
+			all.looks = append(all.looks, sheet.Span{From: at, To: at + length, Look: was[:len(was)-len(old)] + now})
+			all.noteFormatted(at, at+length, old, now)
+		}
+		if newest == nil {
+			newest = openNewest()
+		}
+		if mark, found := newest.FirstMarkAt(at, was, is); found {
+			all.marks = append(all.marks, mark)
+		}
+	}
+	slices.SortFunc(places, func(a, b sheet.Span) int { return a.From - b.From })
+	at, left := 0, 2*mostReformatted
+	runs := func(asOf mesh.Vector, to, most int) (runs []text.Run) {
+		for run := range d.RunsAsOf(base, asOf, at, to) {
+			if runs, left = append(runs, run), left-1; len(runs) >= most {
+				break
+			}
+		}
+		return runs
+	}
+	for ; len(places) > 0 && left > 0; places = places[1:] {
+		at = max(at, places[0].From)
+		were := runs(base, places[0].To, left/2)
+		for are := runs(d.Version(), places[0].To, left); len(were) > 0 && len(are) > 0; {
+			length := min(were[0].Length, are[0].Length)
+			compare(at, length, were[0].Look, are[0].Look)
+			at, were, are = at+length, after(were, length), after(are, length)
+		}
+	}
+	if all.looks == nil && all.marks == nil {
+		return nil
+	}
+	return &all
+}
+
+func (r *Reformatted) noteFormatted(from, to int, was, is text.Look) {
+	var changes text.Look
+	for key, value := range sheet.Changes(was, is) {
+		changes = changes.With(key, "="+value)
+	}
+	if last := len(r.formatted) - 1; last >= 0 && r.formatted[last].To == from && r.formatted[last].Look == changes {
+		r.formatted[last].To = to
+	} else {
+		r.formatted = append(r.formatted, sheet.Span{From: from, To: to, Look: changes})
+	}
+}
+
+// after passes some characters of the first run.
+func after(runs []text.Run, length int) []text.Run {
+	if runs[0].Length -= length; runs[0].Length == 0 {
+		return runs[1:]
+	}
+	return runs
 }
 
 func isConverted(d *text.Doc, at mesh.Vector) bool {
@@ -61,12 +137,43 @@ func isConverted(d *text.Doc, at mesh.Vector) bool {
 }
 
 // Over gives the sheet of that base on which to plan.
-func (all Reformatted) Over(base *sheet.Sheet) *sheet.Sheet {
-	if len(all) == 0 {
+func (r *Reformatted) Over(base *sheet.Sheet) *sheet.Sheet {
+	if r == nil {
 		return base
 	}
 	return base.Relooked(func(from, _ int) []sheet.Span {
-		i, _ := slices.BinarySearchFunc(all, from, func(s sheet.Span, at int) int { return s.To - 1 - at })
-		return all[i:]
-	})
+		i, _ := slices.BinarySearchFunc(r.looks, from, func(s sheet.Span, at int) int { return s.To - 1 - at })
+		return r.looks[i:]
+	}).Foreseeing(r.marks)
+}
+
+// missed is for an edit that states its structure, and so cannot take over what its site has merged since its base.
+// It gives the registers that list the formatting which either of those would cost the other.
+func (v *Version) missed(p *sheet.Plan, paints []text.Paint) map[string]string {
+	f, base, values := v.frozen, v.at, map[string]string{}
+	if f == nil || base == f.Version() {
+		return values
+	}
+	if own, marks := read.FormattedBy(paints), p.FirstMarks(); len(own)+len(marks) > 0 {
+		read.NoteMissed(values, p.Base(), own, marks, f.Diff(base, f.Version()))
+	}
+	var places []sheet.Span
+	patches, lineEnd := p.Patches(), -1
+	for _, patch := range patches {
+		end := patch.At + patch.Delete
+		if patch.Delete > 0 { // The neighbours tell whether the formatting reaches the new words.
+			places = append(places, sheet.Span{From: patch.At - 1, To: end + 1})
+		}
+		if strings.Contains(patch.Insert, "\n") && end > lineEnd {
+			lineEnd = p.Base().ParagraphAt(end).To
+			places = append(places, sheet.Span{From: lineEnd, To: lineEnd + 1})
+		}
+	}
+	if _, _, isConverted := format11.MarkOf(sheet.At(f, base)); !f.MayHaveValues() || f.MayHavePins(format11.PinKinds) && !isConverted {
+		return values
+	}
+	if theirs := compareLooks(f, base, places, func() *sheet.Sheet { return sheet.At(f, f.Version()) }); theirs != nil {
+		read.NoteMissed(values, p.Base(), theirs.formatted, theirs.marks, patches)
+	}
+	return values
 }

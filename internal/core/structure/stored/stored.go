@@ -20,9 +20,10 @@ import (
 type Version struct {
 	sheet     *sheet.Sheet // nil until a version of format 11 has been read
 	hasValues bool
-	old       *old                // nil unless the sheet must be made from the pins of format 11
-	suggested *review.Text        // nil unless a suggestion may be waiting
-	since     func() []text.Patch // gives what this site has merged since, or is nil
+	old       *old         // nil unless the sheet must be made from the pins of format 11
+	suggested *review.Text // nil unless a suggestion may be waiting
+	frozen    *text.Frozen // nil if it is live
+	at        mesh.Vector
 }
 
 type old struct {
@@ -32,7 +33,7 @@ type old struct {
 
 // At opens a version of a frozen document.
 func At(f *text.Frozen, at mesh.Vector) *Version {
-	v := &Version{sheet: sheet.At(f, at), hasValues: f.MayHaveValues(), since: func() []text.Patch { return f.Diff(at, f.Version()) }}
+	v := &Version{sheet: sheet.At(f, at), hasValues: f.MayHaveValues(), frozen: f, at: at}
 	if f.MayHavePins(format11.PinKinds) && !v.findConversion(at, f.Version(), func(at mesh.Vector) *sheet.Sheet { return sheet.At(f, at) }) {
 		v.findPins(pins.At(f, at), review.FrozenTextOf(f, at))
 	}
@@ -195,7 +196,7 @@ func (v *Version) noteForRaces(p *sheet.Plan, strength text.Strength, e *text.Ed
 	paints := cmp.Or(e.Values, &text.Values{}).Paints
 	values := read.Removals(p, paints, strength)
 	if strength == text.Editing {
-		maps.Copy(values, read.MovesAndFormatting(p, paints, v.since))
+		maps.Copy(values, read.MovesAndFormatting(p, paints, v.missed(p, paints)))
 	}
 	if len(values) == 0 {
 		return
@@ -241,7 +242,10 @@ func (v *Version) emit(p *sheet.Plan, strength text.Strength, meanings string, i
 		p.Emit(strength).Into(e)
 	}
 	vocab.SpareComments(p.Sheet, e.Values)
-	e.Before = p.ReplacedIn(v.withPinKeys(p.Base())).Encode()
+	e.Before = p.ReplacedIn(v.withPinKeys(p.Base().WithForeseen())).Encode()
+	if read.RecordSplits(p) {
+		emitValuesAgain(p, strength, e)
+	}
 	// This comes last, so that no revert takes back a record which all that read alike share.
 	if v.old == nil && !v.IsPlain() && strength == text.Editing && read.RecordTypedCitations(p, meanings, isPlain) {
 		emitValuesAgain(p, strength, e)
