@@ -802,7 +802,7 @@ Scripts and controls exit 0: operator-2, core-1, -4, -6, access-1 to -6, -8, -9,
 | turns-11 | C | fixed (our moved-format-1 fix caused it) | TestFormattingIsListedOnlyIfItsOwnWordsWereMoved | Only formatting of the moved words is listed. |
 | turns-13 | C | fixed | TestAMovedNoteKeepsTheMarkOfANoteThatWeHaveReworded | Its script was not rerun. |
 | turns-2 | A | open | TestBugANewNoteIsNumberedAfterThoseBelowIt | Not attempted. |
-| turns-6 | C | open | TestBugASuggestionsReferenceToItsOwnNewClauseGoesOutOfDateUnlisted | Not attempted; a rest of K8. |
+| turns-6 | C | fixed | TestASuggestionsReferenceToItsOwnNewClauseIsListedIfThatIsRenumbered | The suggestion knows its new clause by the line feed that it writes there. |
 | turns-9 | C | partly fixed | TestFormattingOfALineThatWasRetypedAndMovedIsListed; TestBugAMoveOfARetypedLineOfPlainTextDropsFormattingUnlisted | Listed, or kept by plain patches, if either site had seen the other edit. Left: two sites at once. |
 | aims-1 | A | fixed (our desk-2 fix caused it) | TestASettlementKeepsWhatItsWordsWereGivenDuringTheConflict | Choosing the original itself still resets later formatting. |
 | aims-9 | A | fixed (our desk-2 fix caused it) | TestASettlementsNewFigureIsNotFormattedLikeAnEqualOneElsewhere | New words that only rivals have still take the look of their first occurrence there. |

@@ -3,8 +3,6 @@ package api
 import (
 	"fmt"
 	"testing"
-
-	"quillmesh.dev/quillmesh/internal/check/known"
 )
 
 func TestATypedReferenceIsListedHoweverItWasWritten(t *testing.T) {
@@ -79,12 +77,23 @@ func TestAReferenceThatWasCorrectedOrRightlyTypedIsNotListed(t *testing.T) {
 	}
 }
 
-func TestBugASuggestionsReferenceToItsOwnNewClauseGoesOutOfDateUnlisted(t *testing.T) {
-	known.Bug(t, "turns-6", "want renumbered")
-	d := noted{rig: startQuickSites(t).of(t)[0], path: "/v1/docs/lease"}
-	base := d.send("/structure", "ann:1", d.want("PUT "+d.path, "", 201).version(),
-		`"patches":[{"at":0,"insert":"Due.\nTerm.\nCaps.\n"}],"operations":[{"op":"paragraph","from":5,"to":15,"set":{"list":"decimal"}}]`, 200)
-	d.send("/edits", "bot:1", base, `"mode":"suggest","patches":[{"at":3,"insert":" under clause 2"},{"at":11,"insert":"Audit.\n"}]`, 202)
-	d.send("/edits", "ann:2", base, `"patches":[{"at":5,"insert":"Tax.\n"}]`, 200)
-	d.want("GET "+d.path+"/to-check?at="+d.want("POST "+d.path+"/suggestions/bot:1/accept", "", 200).version(), "", 200, "renumbered")
+func TestASuggestionsReferenceToItsOwnNewClauseIsListedIfThatIsRenumbered(t *testing.T) {
+	t.Parallel()
+	r := startQuickSites(t).of(t)[0]
+	const citing = `"mode":"suggest","patches":[{"at":3,"insert":" under clause 2"},`
+	for way, request := range map[string][2]string{
+		"before": {"/edits", `{"at":11,"insert":"Audit.\n"}]`},
+		"behind": {"/edits", `{"at":10,"insert":"\nAudit.\nCosts."}]`},
+		"last":   {"/edits", `{"at":10,"insert":"\nAudit."}]`},
+		"stated": {"/structure", `{"at":11,"insert":"Audit.\n"}],"operations":[{"op":"format","from":26,"to":31,"set":{"bold":true}}]`},
+	} {
+		for meanwhile, wanted := range map[string][]string{"Tax. ": {`"items":[]`}, "Tax.\n": {`"reason":"renumbered"`, `"value":"3"`}} {
+			d := noted{rig: r, path: fmt.Sprint("/v1/docs/", way, len(wanted))}
+			base := d.send("/structure", "ann:1", d.want("PUT "+d.path, "", 201).version(),
+				`"patches":[{"at":0,"insert":"Due.\nTerm.\nCaps.\n"}],"operations":[{"op":"paragraph","from":5,"to":15,"set":{"list":"decimal"}}]`, 200)
+			d.send(request[0], "bot:1", base, citing+request[1], 202)
+			d.send("/edits", "ann:2", base, fmt.Sprintf(`"patches":[{"at":5,"insert":%q}]`, meanwhile), 200)
+			d.want("GET "+d.path+"/to-check?at="+d.want("POST "+d.path+"/suggestions/bot:1/accept", "", 200).version(), "", 200, wanted...)
+		}
+	}
 }

@@ -142,11 +142,7 @@ func RecordNewCitations(p *sheet.Plan) {
 // If that accepts a suggestion, they mean what Meanings gave when it was made. Only a plain edit's words are surely no paste.
 func RecordTypedCitations(p *sheet.Plan, meanings string, isPlain bool) (hasRecorded bool) {
 	typed, replaced := typedBy(p)
-	meant := map[string]string{}
-	for line := range strings.Lines(meanings) {
-		number, meaning, _ := strings.Cut(strings.TrimSpace(line), " ")
-		meant[number] = meaning
-	}
+	meant := meaningsIn(p, meanings)
 	for _, cited := range typed {
 		if meaning, shared := meant[cited.Number], p.Value(importedKey(cited)); meaning != "" && meaning != shared {
 			key := importedKey(cited)
@@ -192,20 +188,6 @@ func noteCorrection(p *sheet.Plan, old, now numbering.Citation) {
 		p.SetValue(correctedKey(old), "1")
 		p.SetValue(formerKey(now, vocab.NameParagraph(p, now.From)), clauses)
 	}
-}
-
-// Meanings is for the plan of a suggestion, whose clauses may be renumbered while it waits. It has a line for each reference that has no record.
-func Meanings(p *sheet.Plan, isPlain bool) string {
-	var lines strings.Builder
-	typed, _ := typedBy(p)
-	c, base := unrecordedAmong(p.Sheet, typed, isPlain), sheet.NewPlan(p.Base(), "", 0)
-	isNew := func(id string) bool { return base.Uses(sheet.ID(id)) == 0 } // Its acceptance gives such a clause another ID.
-	for _, cited := range c.citations {
-		if meaning := c.presentMeaning(cited); meaning != "" && !slices.ContainsFunc(strings.Fields(meaning)[1:], isNew) {
-			lines.WriteString(cited.Number + " " + meaning + "\n")
-		}
-	}
-	return lines.String()
 }
 
 // unrecordedAmong may keep those too whose record may be out of date. An edit waits for this, so it counts the paragraphs only if there are any, and indexes only those that they can name.
