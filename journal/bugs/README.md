@@ -794,7 +794,7 @@ Scripts and controls exit 0: operator-2, core-1, -4, -6, access-1 to -6, -8, -9,
 | desk-11 | C | fixed | kept.test.ts | Compare lists afresh. |
 | desk-12 | A | fixed | TestWhatAPersonRemovedIsListedIfItComesBackWithItsWords | Listed as `removed`. Not done: a guarded move that undoes a `place`. |
 | desk-14 | A | partly fixed | TestFormattingThatARewriteHadNotSeenIsKeptOrListed; TestBugAPlainRewriteDropsFormattingThatIsOnItsWayFromAnotherSite | Kept if the site had seen the formatting, listed if it had seen the rewrite. Left: two sites at once. |
-| ledger-2 | A | open | TestBugADearerCopyTakesTheIDFromARowThatWasShown | Nothing built. An independent check found no impossibility for the fresh ledger: waiting for Stable is left to try. |
+| ledger-2 | A | open | TestBugADearerCopyTakesTheIDFromARowThatWasShown | Nothing built. An independent check found no impossibility for the fresh ledger: waiting for Stable is left to try, and needs a new request between nodes. |
 | ledger-3 | C | fixed | TestAnErasureEndsItsHoldsThoughItsClientHangsUp | Each node ends erased documents' holds every 2 s. |
 | turns-4, turns-5 | C | fixed (our K8 fix caused them) | TestAReferenceThatWasCorrectedOrRightlyTypedIsNotListed | Cost: a real redirection to the next clause, followed by a renumbering that compensates, is unlisted. |
 | turns-7 | C | fixed | TestACounterToAnOrdinalNeedNotBeRefused | No 422 for a counter to an ordinal. |

@@ -9,4 +9,5 @@
   - Making the acknowledgement wait for the third site, against the promise that two are enough.
   - Making a fresh ledger wait until its rows are `Stable`. That can be built, and would mend that one read, at the price of a wait or a 503 whenever a site is slow. It mends neither a plain read nor the two answers.
 - **An independent check** found this sound for the two answers and a plain read. For the fresh ledger, the reported case, the wait is a fix that is left to try.
+- **A later reading of that wait,** which was not built: a site with nothing to log writes a note only after it has applied many entries (`replica/apply.go`). So in a quiet shard the last rows never become stable. The read would need a new request that makes every member log, which 0.3 would not answer, and it would wait for a dead site until the view changes.
 - **Test:** `TestBugADearerCopyTakesTheIDFromARowThatWasShown`.
