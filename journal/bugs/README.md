@@ -794,7 +794,7 @@ Scripts and controls exit 0: operator-2, core-1, -4, -6, access-1 to -6, -8, -9,
 | desk-11 | C | fixed | kept.test.ts | Compare lists afresh. |
 | desk-12 | A | fixed | TestWhatAPersonRemovedIsListedIfItComesBackWithItsWords | Listed as `removed`. Not done: a guarded move that undoes a `place`. |
 | desk-14 | A | partly fixed | TestFormattingThatARewriteHadNotSeenIsKeptOrListed; TestBugAPlainRewriteDropsFormattingThatIsOnItsWayFromAnotherSite | Kept if the site had seen the formatting, listed if it had seen the rewrite. Left: two sites at once. |
-| ledger-2 | A | open | TestBugADearerCopyTakesTheIDFromARowThatWasShown | Nothing built. An independent check found no impossibility for the fresh ledger: waiting for Stable is left to try. |
+| ledger-2 | A | open | TestBugADearerCopyTakesTheIDFromARowThatWasShown | Nothing built. An independent check found no impossibility for the fresh ledger: waiting for Stable is left to try, and needs a new request between nodes. |
 | ledger-3 | C | fixed | TestAnErasureEndsItsHoldsThoughItsClientHangsUp | Each node ends erased documents' holds every 2 s. |
 | turns-4, turns-5 | C | fixed (our K8 fix caused them) | TestAReferenceThatWasCorrectedOrRightlyTypedIsNotListed | Cost: a real redirection to the next clause, followed by a renumbering that compensates, is unlisted. |
 | turns-7 | C | fixed | TestACounterToAnOrdinalNeedNotBeRefused | No 422 for a counter to an ordinal. |
@@ -802,11 +802,11 @@ Scripts and controls exit 0: operator-2, core-1, -4, -6, access-1 to -6, -8, -9,
 | turns-11 | C | fixed (our moved-format-1 fix caused it) | TestFormattingIsListedOnlyIfItsOwnWordsWereMoved | Only formatting of the moved words is listed. |
 | turns-13 | C | fixed | TestAMovedNoteKeepsTheMarkOfANoteThatWeHaveReworded | Its script was not rerun. |
 | turns-2 | A | open | TestBugANewNoteIsNumberedAfterThoseBelowIt | Not attempted. |
-| turns-6 | C | open | TestBugASuggestionsReferenceToItsOwnNewClauseGoesOutOfDateUnlisted | Not attempted; a rest of K8. |
-| turns-9 | C | open | TestBugAMoveOfARetypedLineOfPlainTextDropsFormattingUnlisted | Not attempted; a rest of moved-format-1. A move by plain patches is not listed either. |
+| turns-6 | C | fixed | TestASuggestionsReferenceToItsOwnNewClauseIsListedIfThatIsRenumbered | The suggestion knows its new clause by the line feed that it writes there. |
+| turns-9 | C | partly fixed | TestFormattingOfALineThatWasRetypedAndMovedIsListed; TestBugAMoveOfARetypedLineOfPlainTextDropsFormattingUnlisted | Listed, or kept by plain patches, if either site had seen the other edit. Left: two sites at once. |
 | aims-1 | A | fixed (our desk-2 fix caused it) | TestASettlementKeepsWhatItsWordsWereGivenDuringTheConflict | Choosing the original itself still resets later formatting. |
 | aims-9 | A | fixed (our desk-2 fix caused it) | TestASettlementsNewFigureIsNotFormattedLikeAnEqualOneElsewhere | New words that only rivals have still take the look of their first occurrence there. |
-| aims-8 | A | open | TestBugARewriteAcrossALinesEndDropsItsUnseenStyle | Not attempted; a rest of desk-14. |
+| aims-8 | A | fixed | TestAStyleThatARewriteHadNotSeenIsKeptOrListed; TestWhatOneSiteTakesBesideARewriteIsKeptOrListed | Kept if the site had seen the style, listed if it had seen the rewrite. Two sites at once is desk-14. |
 
 **Changed tests**
 
