@@ -5,9 +5,8 @@
 
 import assert from "node:assert/strict";
 import { after, before, describe, test } from "node:test";
-import type { Edit } from "../src/client/protocol";
+import type { Edit, Patch } from "../src/client/protocol";
 import { hasOneLook } from "../src/structure/characters";
-import { pathsIn } from "../src/structure/clip";
 import { pathOf, sharedDepth } from "../src/structure/path";
 import type { Paragraph } from "../src/structure/protocol";
 import type { TableCommand } from "../src/structure/tables";
@@ -60,11 +59,71 @@ async function paragraphsOf(doc: string) {
 
 type Request = Pick<Edit, "patches" | "operations">;
 
-/** The editor pastes such a range into cells, or ends the paragraph before it. A program's copy has just the characters that it names. */
-function beginsWithCells(ada: BareEditor, source: Range, at: number): boolean {
-  if (ada.structured.excerpt.isLineStart(at) && !ada.formatter.paragraph.inTable) return false;
-  const paths = pathsIn({ text: "", characters: ada.structured.excerpt.slice(source.from, endOfCopy(ada, source)) });
-  return paths[0]?.length > sharedDepth(paths);
+/** The words of each cell of some paragraphs, row by row, in the table that lies so deep. */
+function rowsOf(paragraphs: Paragraph[], depth: number): Range[][] {
+  const rows: Range[][] = [];
+  paragraphs.forEach(({ from, to, cells }, i) => {
+    const [here, last] = [cells![depth], paragraphs[i - 1]?.cells![depth]];
+    if (here.row !== last?.row) rows.push([]);
+    if (here.row === last?.row && here.cell === last.cell) rows.at(-1)!.at(-1)!.to = to;
+    else rows.at(-1)!.push({ from, to });
+  });
+  return rows;
+}
+
+/** Cells that are pasted in a table fill its cells from there on, if it has enough. A program copies the words of each. */
+function cellByCell(all: Paragraph[], copied: Range[][], target: Range, version: string): Patch[] | undefined {
+  const { cells = [] } = all.find(({ to }) => target.from <= to)!;
+  const depth = cells.length - 1;
+  if (depth < 0) return undefined;
+  const rows = rowsOf(
+    all.filter((line) => line.cells?.[depth]?.table === cells[depth].table),
+    depth,
+  );
+  const y = rows.findIndex((row) => target.from <= row.at(-1)!.to);
+  const x = rows[y].findIndex(({ to }) => target.from <= to);
+  if (target.to > rows[y][x].to || copied.some((row, i) => !rows[y + i]?.[x + row.length - 1])) return undefined;
+  return copied.flatMap((row, i) =>
+    row.flatMap((words, j): Patch[] => {
+      const place = i + j === 0 ? { at: target.from, delete: target.to - target.from } : { at: rows[y + i][x + j].to, delete: 0 };
+      if (words.from < words.to) return [{ ...place, copy: { version, ...words } }];
+      return place.delete > 0 ? [{ ...place, slice: { text: "" } }] : [];
+    }),
+  );
+}
+
+/** What a program sends for the editor's paste. Its own copy has just the characters that it names. */
+async function pasteOf(ada: BareEditor, source: Range, target: Range, twin: string, version: string): Promise<Patch[]> {
+  const [{ client }] = cluster.sites;
+  const [place, end] = [{ at: target.from, delete: target.to - target.from }, endOfCopy(ada, source)];
+  const { paragraphs: all } = await client.call<{ paragraphs: Paragraph[] }>(`/v1/docs/${twin}/structure`, { query: { at: version } });
+  const lines = all.filter(({ to }) => source.from <= to && to < end);
+  const first = lines[0]?.cells ?? [];
+  const depth = first.findIndex(({ row, cell }, i) => lines.some(({ cells = [] }) => cells[i]?.row !== row || cells[i].cell !== cell));
+  const content = await copyOf(ada, source, twin, version, depth >= 0);
+  if (depth < 0) return [{ ...place, ...content }];
+
+  if (lines.at(-1)!.to + 1 === end && lines.every(({ cells = [] }) => cells[depth]?.table === first[depth].table)) {
+    const chosen = ({ from, to }: Range) => ({ from: Math.max(from, source.from), to: Math.min(to, source.to) });
+    const patches = cellByCell(
+      all,
+      rowsOf(lines, depth).map((row) => row.map(chosen)),
+      target,
+      version,
+    );
+    if (patches) return patches;
+  }
+  if (all.some(({ from }) => from === target.from)) return [{ ...place, ...content }];
+  // The words before a pasted table become a paragraph of their own.
+  const slice = content.slice ?? (await client.slice(twin, { at: version, ...source }));
+  const { runs: [{ look }] = [{ look: undefined }] } = await client.slice(twin, { at: version, from: target.from - 1, to: target.from });
+  const led = {
+    text: `\n${slice.text}`,
+    runs: [{ length: 1, look }, ...slice.runs!],
+    paragraphs: [{}, ...slice.paragraphs!],
+    objects: slice.objects?.map((object) => ({ ...object, at: object.at + 1 })),
+  };
+  return [{ ...place, slice: { ...slice, ...led } }];
 }
 
 /** The editor copies words that run on into a cell with the LF of their last line. */
@@ -74,15 +133,16 @@ function endOfCopy({ structured: { excerpt } }: BareEditor, { from, to }: Range)
 }
 
 /** A program has to put such a slice together, without the rest of that line. */
-async function copyOf(ada: BareEditor, { from, to }: Range, twin: string, version: string) {
+async function copyOf(ada: BareEditor, { from, to }: Range, twin: string, version: string, startsWithCell: boolean) {
   const end = endOfCopy(ada, { from, to });
   if (end === to) return { copy: { version, from, to } };
   const whole = await cluster.sites[0].client.slice(twin, { at: version, from, to: end });
   const chosen = await cluster.sites[0].client.slice(twin, { at: version, from, to });
   const looks = (whole.runs ?? []).flatMap(({ length, look }) => Array.from({ length }, () => ({ length: 1, look })));
   const runs = looks.filter((_, i) => i < chosen.text.length || i === whole.text.length - 1);
-  // That LF is never cut, so it is a copy of the line that a cut would leave.
-  const { ids } = whole.paragraphs!.at(ada.structured.excerpt.isLineStart(from) ? -1 : 0)!;
+  // That LF is never cut, so it is a copy of the line that a cut would leave. A cut joins nothing to a line in another cell.
+  const joins = !ada.structured.excerpt.isLineStart(from) && !startsWithCell;
+  const { ids } = whole.paragraphs!.at(joins ? 0 : -1)!;
   const paragraphs = whole.paragraphs!.with(-1, { ...whole.paragraphs!.at(-1), ids });
   return { slice: { ...whole, text: `${chosen.text}\n`, runs, paragraphs, objects: chosen.objects } };
 }
@@ -116,8 +176,9 @@ async function step(ada: BareEditor, random: Random, twin: string, version: stri
   }
   if (kind === "paste") {
     const source = range(9);
-    if (source.from === source.to || overlaps(source, { from, to }) || beginsWithCells(ada, source, from)) return undefined;
-    const patches = [{ ...place, ...(await copyOf(ada, source, twin, version)) }];
+    if (source.from === source.to || overlaps(source, { from, to })) return undefined;
+    const patches = await pasteOf(ada, source, { from, to }, twin, version);
+    if (patches.length === 0) return undefined; // Empty cells into cells: there is nothing to send.
     view.select(source.from, source.to);
     const paste = ada.copy();
     view.select(from, to);
@@ -127,18 +188,17 @@ async function step(ada: BareEditor, random: Random, twin: string, version: stri
   if (kind === "move") {
     const source = range(9);
     const lines = { from: view.text.lineAt(source.from).from, to: view.text.lineAt(source.to).to };
-    if (source.from === source.to || touches(lines, { from, to }) || joinsCells(source) || beginsWithCells(ada, source, from))
-      return undefined;
+    if (source.from === source.to || touches(lines, { from, to }) || joinsCells(source)) return undefined;
     // A clause whose words alone are cut in the editor gives up its ID, for an empty line that they may be pasted in.
     if (source.from === lines.from && source.to === lines.to) return undefined;
-    const copy = await copyOf(ada, source, twin, version);
+    const pasted = await pasteOf(ada, source, { from, to }, twin, version);
     const shift = source.from < from ? source.to - source.from : 0;
     view.select(source.from, source.to);
     const paste = ada.copy(true);
     view.select(from - shift, to - shift);
     paste();
     const cut = { at: source.from, delete: source.to - source.from, slice: { text: "" }, cut: true };
-    return { patches: [cut, { ...place, ...copy }].sort((a, b) => a.at - b.at) };
+    return { patches: [cut, ...pasted].sort((a, b) => a.at - b.at) };
   }
   if (!ada.formatter.paragraph.inTable) return undefined;
   const op = pick<TableCommand>(
