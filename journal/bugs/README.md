@@ -27,7 +27,6 @@ A secure cluster was upgraded from 8f8b22d4 one node at a time under load, on th
 
 They called these tests weaker, and they still are:
 
-- `rules.test.ts` leaves out some copies from one cell into the next.
 - `TestLargeMessageIsSpreadOverBulkConnections` no longer demands that a first paste leaves at once.
 
 Another independent check read the arguments for "no bug", and the changed tests that nobody else had read. It found those as strict, but for three:
@@ -111,7 +110,9 @@ The new waits and refusals are the changelog's [upgrade steps](../../CHANGELOG.m
 | screens-4, access-10 | C | fixed | rights.test.ts | The page clears when it may not be read; Sign out stops other tabs storing drafts. |
 | smaller faults in screens | C | fixed | kept.test.ts | Place here says what it needs; the formatting card quotes its words. |
 | typing-4, -5, -7, -8 (second tester) | A, A, C, C | fixed; -5 partly | unsent.test.ts, built-on.test.ts | A lost removal or formatting is set aside (typing-4.mjs times out, as it waits for "saved" although its verdict accepts that). A rival carries her words, unless they have a line end or go on from an edit in flight. A distant copy keeps its note. An undo with nothing left says so. |
-| K12 | C | open | kept.test.ts (marked K12) | Not attempted. The marked test shows only the cut that is pasted after a reload. |
+| K12 | C | partly fixed | kept.test.ts (one marked K12) | A cut that is pasted after a reload is a move. The other parts are open, and the marked test shows the paste in another tab. |
+| comment-notice | C | fixed | aimed.test.ts | After a reload, the notice for a comment's draft shows. |
+| partial-draft | – | the test was wrong | drafts.test.ts | It now judges by the draft that the disk had. |
 
 **Changed tests**
 
@@ -614,12 +615,7 @@ Scripts and controls exit 0: operator-2, core-1, -4, -6, access-1 to -6, -8, -9,
 **Changed tests**
 
 - simulation.test.ts and strays_test.go are as strict as in 0.3 again, by an independent check.
-- rules.test.ts copies up to the middle of a cell again. It is still slightly weaker: it compares a copy from one cell into the next only if that is pasted at a line's start outside tables.
-
-**Noticed and left**
-
-- The notice for a comment's draft whose words have changed does not show after a reload. Not traced.
-- drafts.test.ts, "words that are saved stay there once…", fails on very crowded cores: the page after the crash never says saved. Not traced.
+- rules.test.ts copies up to the middle of a cell again. It also compares a copy from one cell into the next, wherever that is pasted.
 
 ## Takeovers, leases and overruns
 

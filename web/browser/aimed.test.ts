@@ -127,6 +127,19 @@ test("Share never overtakes a rewording whose request was lost", async (t) => {
   );
 });
 
+test("after a reload she is told of a comment that she had begun on words that have changed, and can go on with it", async (t) => {
+  const doc = await Doc.of(text);
+  const ada = await doc.openFor(t, "Ada");
+  await beginComment(ada, "Too long.");
+  await doc.post("edits", { patches: [{ at: text.indexOf("30"), delete: 2, insert: "45" }] });
+  await ada.sees("45 days");
+  await ada.reload();
+  assert.match((await ada.page.locator(".notice").allTextContents()).join(), /You had begun a comment/);
+  await ada.select("due in ", "45 days");
+  await ada.click("Comment");
+  assert.equal(await ada.page.getByRole("textbox", { name: "Comment", exact: true }).inputValue(), "Too long.");
+});
+
 test(
   "an unsent comment follows her own move of its clause",
   knownBug("desk-4", /it lost its words/, async (t) => {

@@ -1,10 +1,10 @@
 // Nothing goes, or is changed into something else, without its author's knowing.
 
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { test, type TestContext } from "node:test";
 import { knownBug } from "../test/known";
 import { Doc, type Lawyer } from "./pair";
-import { eventually } from "./person";
+import { eventually, type Person } from "./person";
 
 const text = "The Buyer pays the price.\nNotices are in writing.\n";
 const note = { op: "add_note", at: 9, text: "Net of tax." };
@@ -130,22 +130,62 @@ test("the card of suggested formatting quotes its words", async (t) => {
   await (await doc.openFor(t, "Ada")).reads(".margin .words", "A change of formatting: pays the price");
 });
 
-test(
-  "a clause that is cut, and pasted after a reload, keeps its comment",
-  knownBug("K12", /its comment stayed behind/, async (t) => {
-    const doc = await Doc.of(`${text}That is all.\n`, note);
-    await doc.post("comments", { from: 26, to: 33, text: "By post?" });
-    const ada = await doc.openFor(t, "Ada");
-    await ada.reads(".commented", "Notices");
-    await ada.selectParagraph("Notices are in writing.");
-    await ada.press("Control+x");
-    await ada.saved();
-    await ada.reload();
-    await ada.press("Control+End", "Control+v");
-    await ada.sees("all.\nNotices");
-    await ada.saved();
+/** She has cut a clause with a comment and a note, and that is saved. */
+async function afterCut(t: TestContext, filler = "") {
+  const doc = await Doc.of(`${text}${filler}That is all.\n`, { op: "add_note", at: 37, text: "Or by hand." });
+  await doc.post("comments", { from: 26, to: 33, text: "By post?" });
+  const { version: uncut } = await doc.client.read(doc.name, { fresh: true, to: 0 });
+  const ada = await doc.openFor(t, "Ada");
+  await ada.reads(".commented", "Notices");
+  await ada.reads(".note-mark", "1");
+  await ada.select("", "Notices");
+  await ada.press("Home", "Shift+End", "Shift+ArrowRight", "Control+x");
+  await ada.saved();
+  const commented = async () => {
     const [{ from, to }] = (await doc.get<{ comments: { from: number; to: number }[] }>("comments")).comments;
-    assert.equal((await doc.text()).slice(from, to), "Notices", "its comment stayed behind");
+    return (await doc.text()).slice(from, to);
+  };
+  return { doc, ada, commented, uncut };
+}
+
+async function pasteAtEnd(person: Person, doc: Doc): Promise<void> {
+  const before = await doc.text();
+  await person.indicates("saved");
+  await person.press("Control+End", "Control+v");
+  await eventually(async () => assert.equal(await doc.text(), `${before}Notices are in writing.\n`));
+  await person.indicates("saved");
+}
+
+for (const [size, filler] of [
+  ["short", ""],
+  ["long", "The parties act in good faith.\n".repeat(1500)],
+]) {
+  test(`a clause that is cut from a ${size} text, and pasted after a reload, keeps its comment, and a second paste is a copy`, async (t) => {
+    const { doc, ada, commented } = await afterCut(t, filler);
+    await ada.reload();
+    await pasteAtEnd(ada, doc);
+    assert.deepEqual([await commented(), await doc.objects(), await doc.toCheck()], ["Notices", ["footnote: Or by hand."], []]);
+    await pasteAtEnd(ada, doc);
+    assert.deepEqual([await commented(), (await doc.objects()).length], ["Notices", 2]);
+  });
+}
+
+test("a cut from before a reload takes nothing from the clause, if someone has brought that back", async (t) => {
+  const { doc, ada, commented, uncut } = await afterCut(t);
+  await doc.post("structure", { patches: [{ at: 26, copy: { version: uncut, from: 26, to: 50 } }] });
+  await ada.sees("Notices");
+  const before = await commented();
+  await ada.reload();
+  await pasteAtEnd(ada, doc);
+  assert.deepEqual([await commented(), (await doc.objects()).length], [before, 2]);
+});
+
+test(
+  "a clause that is cut, and pasted in another tab, keeps its comment",
+  knownBug("K12", /its comment stayed behind/, async (t) => {
+    const { doc, ada, commented } = await afterCut(t);
+    await pasteAtEnd(await (await ada.newTab()).open(ada.page.url()), doc);
+    assert.equal(await commented(), "Notices", "its comment stayed behind");
   }),
 );
 

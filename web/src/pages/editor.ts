@@ -24,7 +24,7 @@ import type { Overlap } from "../sync/overlap";
 import { type Layout, TextView } from "../view/text-view";
 import { chooseName, displayName, mayChangeText, mayEdit, signIn, type Visit, whoAmI } from "./connect";
 import { h } from "./dom";
-import { brand, showPage } from "./frame";
+import { brand, showPage, showUnderNotice } from "./frame";
 import { shareButton } from "./sharing";
 
 /** A little longer than a held key takes to start repeating. */
@@ -93,7 +93,7 @@ class EditorPage implements Host {
     await this.structure.start(styles);
     const spread = h("div", { class: "spread" }, view.dom, this.review.margin.dom);
     const column = h("div", { class: "column" }, this.structure.dom, this.review.bar, this.find.dom, spread);
-    document.body.replaceChildren(this.bar(), h("main", { class: "desk" }, this.outline.dom, column, editor.panels));
+    showUnderNotice(this.bar(), h("main", { class: "desk" }, this.outline.dom, column, editor.panels));
     view.focus();
     this.resumeDraft();
     this.indicator.refresh();

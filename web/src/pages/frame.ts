@@ -15,6 +15,11 @@ export function showPage(title: string, ...content: Child[]): HTMLElement {
   return main;
 }
 
+/** Replaces the page, but for any message that its parts have shown while they were starting. */
+export function showUnderNotice(...content: Node[]): void {
+  document.body.replaceChildren(...content, ...document.querySelectorAll("body > .notice"));
+}
+
 export const endNotice = () => document.querySelector(".notice")?.remove();
 
 /** Shows a message at the foot of the page, until it is closed or another takes its place. */

@@ -26,13 +26,25 @@ export function isCopyOf(pasted: string, copied: string): boolean {
 }
 
 export class Clipboard {
-  /** What was last copied here, with the plain text that went with it. Only this page can move what it has cut. */
+  /** What was last copied here, with the plain text that went with it. Only this tab can move what it has cut. */
   private copied?: { plain: string; clip: Clip };
 
   constructor(
     private editor: EditorContext,
     private structured: Structured,
   ) {}
+
+  /** Takes up what this tab's last page had cut and not pasted, and leaves the same for its next. */
+  keepCutThroughReload(): void {
+    const { planner } = this.structured;
+    const key = `cut ${this.editor.session.doc}`;
+    planner.inheritCut(JSON.parse(sessionStorage.getItem(key) ?? "[]"));
+    sessionStorage.removeItem(key); // A duplicate of this tab would inherit it.
+    addEventListener("pagehide", () => {
+      const ids = this.copied ? planner.absentOf(this.copied.clip) : planner.inheritedCut;
+      if (ids.length > 0) sessionStorage.setItem(key, JSON.stringify([...new Set(ids)]));
+    });
+  }
 
   /** Selected cells are copied with their LFs, and so as a table. */
   copy(data: DataTransfer, selected: Range[][]): void {

@@ -55,6 +55,7 @@ export class StructureTools {
   }
 
   start(styles: Promise<Styles>): Promise<void> {
+    this.structured.clipboard.keepCutThroughReload();
     return this.structured.start(styles, () => {
       this.toolbar?.listStyles();
       new Notes(this.editor, this.structured, this.formatter, this.dialogs);

@@ -46,6 +46,8 @@ export class Planner {
   private steps = new WeakMap<object, StepRecord>();
   /** The paragraphs, objects and ranges that the person has taken out of the text. A paste moves these, and copies any others. */
   private absent = new Set<string>();
+  /** What this tab's last page had cut and not pasted. Anyone may have brought it back since. */
+  private cutEarlier = new Set<string>();
 
   constructor(
     private isHeading: (mark: Mark) => boolean,
@@ -60,6 +62,29 @@ export class Planner {
   /** Whether pasting a clip would move its paragraphs. */
   isCut({ characters = [] }: Clip): boolean {
     return characters.every(({ mark }) => !mark || this.absent.has(mark.ids[0]));
+  }
+
+  /** The IDs that pasting a clip would move. */
+  absentOf({ characters = [] }: Clip): string[] {
+    return idsIn(characters).filter((id) => this.absent.has(id));
+  }
+
+  inheritCut(ids: string[]): void {
+    this.cutEarlier = new Set(ids);
+  }
+
+  get inheritedCut(): string[] {
+    return [...this.cutEarlier];
+  }
+
+  wasCutEarlier({ characters = [], isForeign }: Clip): boolean {
+    return !isForeign && this.cutEarlier.size > 0 && idsIn(characters).some((id) => this.cutEarlier.has(id));
+  }
+
+  /** Lets the inherited cut be moved, if the characters of the `whole` text are known and have none of it. */
+  settleInheritedCut(whole?: Character[]): void {
+    if (whole && !idsIn(whole).some((id) => this.cutEarlier.has(id))) for (const id of this.cutEarlier) this.absent.add(id);
+    this.cutEarlier.clear();
   }
 
   /** What can be said of a paste or an undo without the excerpt: its looks, its objects and the links that return. `length` is the text's. */

@@ -1,5 +1,6 @@
 import type { SliceParagraph } from "../client";
 import type { EditorContext, Placed } from "../editor/context";
+import { offlineMs } from "../editor/indicator";
 import { tell } from "../pages/frame";
 import type { Change } from "../sync/change";
 import { type Character, rangesOf } from "../sync/statement";
@@ -128,11 +129,17 @@ export class Structured implements Layout {
     const needs = isStated && (brings || !changes.every(isSlight)) ? { from: changes[0].from, to: changes.at(-1)!.to } : undefined;
     const before = changes.map(({ from }) => text.slice(Math.max(0, from - characterUnits), from));
     if (!isStated) reportDropped(clips.flatMap(({ dropped }) => Object.entries(dropped ?? {})));
+    // Only the whole text shows that a cut from before a reload is still out of it. Offline, a copy is better than a wait.
+    const whole = { from: 0, to: text.length };
+    const wasCutEarlier = clips.some((clip) => this.planner.wasCutEarlier(clip));
     const finish = this.feed.run({
       changes,
-      needs,
+      needs: wasCutEarlier && this.editor.session.silentMs < offlineMs ? whole : needs,
       awaits: clips.find(({ characters }) => !characters)?.arrival,
-      plan: (excerpt) => (isStated ? this.planner.plan(excerpt, move, intent, before) : undefined),
+      plan: (excerpt) => {
+        if (wasCutEarlier) this.planner.settleInheritedCut(excerpt.covers(whole) ? excerpt.slice(0, whole.to + 1) : undefined);
+        return isStated ? this.planner.plan(excerpt, move, intent, before) : undefined;
+      },
       meanwhile: () => this.planner.essentials(move, intent, text.length),
     });
     return () => (finish(), this.afterKey(changes));
