@@ -7,11 +7,11 @@ Rank **A** loses confirmed data, answers wrongly, overspends or leaks. **B** cra
 
 ## What to do next, worst first
 
-1. **What our own fixes caused:** witness-1 to -3 and halves-6 (waits against promise 6), the shares of halves-1 and -2, turns-3, and lines-4. Find why `TestBatchesAndRangesWhileNodesFail` can wait for an override.
-2. **What is signed or sent:** turn-edges-1, turns-2, papers-11 (K5), aims-8, desk-14, turns-6, turns-9 and known-18.
-3. **Rare faults:** ledger-2, override-new-1, disks-8, disks-10, shift-3, halves-4, K41 and known-40.
+1. **A possible loss:** left-seal-1, seen only in the model.
+2. **What is signed or sent:** counsel-1 to -9, turn-edges-1, papers-11 (K5), desk-14, turns-3, turns-9 and known-18.
+3. **What our own fixes caused:** witness-1 to -3, halves-1, -2 and -6, rota-1 and lines-4. Find why `TestBatchesAndRangesWhileNodesFail` [can wait for an override](in-0.3/one-wipe-waits.md). **Rare faults:** rota-2, ledger-2, override-new-1, disks-8, disks-10, shift-3, halves-4, K41 and known-40.
 4. **Time limits and memory:** stalls-4, stalls-6, lines-1, K30, K18, known-31, K45, K34, K35, K31, K39 and flood-1.
-5. **Checks that are owed.** The arguments for disks-8, K40, K26, known-32 and turns-3. The changed tests of the last two sections. A tester for turn-edges-1, deals-7, papers-4, papers-9, K10, K13, known-8, known-31, override-new-3, shift-5, shift-6 and the last mends. The suites of F9.
+5. **Checks that are owed.** The arguments for disks-8, K40, K26, known-32 and turns-3. The changed tests of the last two sections. A tester for turn-edges-1, deals-7, papers-4, papers-9, K10, K13, known-8, known-31, override-new-3, shift-5, shift-6 and the last mends. A tester on real processes for dropped-again-1, aims-8 (does `HandOn` double an ID, or list ordinary typing?), turns-2, turns-6, turns-9 and K12. The rest of F9.
 6. **The leads** at the end, and the tests that are still weaker: W9, W13, W15 and those named below.
 
 late-attempt-1 and late-revocation-1 need a required `If-Match`, which the contract's requests lack. They stay in the known issues.
@@ -35,7 +35,7 @@ Another independent check read the arguments for "no bug", and the changed tests
 - A replaced test of the gateway had lost its check that the caller gets an error. That is put back.
 - known-40's test now plants the erased text itself, so it shows only that the folder is kept.
 
-**Not run:** `make mutants`, `make model`, `make word` as a whole, and the other suites of F9. Neither Word nor a real provider was tried.
+**Of F9,** `make model` and `make word` ran on 0cc6daa1, and both fail: see [the last finds](#the-last-finds). `make mutants` was stopped unfinished, and `-double-faults`, `-roll`, `-stay` and `-hostile` were not run. Neither Word nor a real provider was tried.
 The new rules for old copies, replaced processes and void changes were tested in the simulator and on real processes, but were not modelled first.
 
 ## What the fixes cost
@@ -711,7 +711,7 @@ Scripts and controls exit 0: operator-2, core-1, -4, -6, access-1 to -6, -8, -9,
 | lines-1 | B | open | TestBugPastesOfMiddleSizeHoldUpAllElseOnANarrowLine | Edits under 256 KB are not paced; a cut can pass for loss; 0.5 Mbit/s jams. No fix tried. Journal: ledger-1.md. |
 | lines-3 | C | fixed | TestASiteIsHeardUntilItsLongerRouteCouldHaveBroughtAnAnswer | From K33's fix. Script, --stop and control are OK. |
 | slow-ledger (ChargesOp) | C | fixed | TestALedgerIsAnsweredInTimeThoughEachOfItsStepsIsSlow | Begun or refused in 4 s; it took 8.4. |
-| known-31 | B | open | its mark | An index that waited for no spare time was tried, and undone. With it a returning site took 2.05 s on average in 15 returns, and once 3.5 s in another run. Without it, 10 returns took 1.6 s. |
+| known-31 | B | open | its mark | An index that waited for no spare time was tried, and undone. With it a returning site took 2.05 s on average in 15 returns, and once 3.5 s in another run. Without it, 10 returns took 1.6 s. But 3.5 s recurred without it: that was dropped-again-1. |
 | known-32 | B | open | its mark | Argued in journal/bugs/known-32.md that a text never copied has no fix; needs an independent check. The sealed restart could be fixed, and was not. |
 | stalls-4 | C | partly fixed, as before | its marks | TLS, 3.67M behind, 25 MB/s, quiet cores. Worst plain read 2.4 s. Own copy 5.1 to 15.9 s. After a HEAL (one run, not three) edits and watches waited 15.7 s; after starts (three) at most 2.7 s. Not traced. |
 | K33 | C | partly fixed | TestBugMessagesWaitBehindALinksFirstLosses | The rest now has a mark and a README row. |
@@ -823,6 +823,26 @@ Scripts and controls exit 0: operator-2, core-1, -4, -6, access-1 to -6, -8, -9,
 - No browser test has the Share button of a comment in doubt, or the three new cards of To check.
 - The whole docx suite hit go test's 10 minutes on our three cores, with no failure until then. We stopped the whole api suite unfinished. Both last ran whole at 14:52. `make lint`, core/structure and the simulator's seeds passed just before the last two commits.
 - A tester says that outside-tools.md still has "plays one round".
+
+## The last finds
+
+Three more testers took 0cc6daa1 (`tally`, `counsel` and `rota`), and made 11 finds. The first judged 18,165 acknowledged edits and 34,281 reads under 175 faults, with security on and in node groups, and found no loss, wrong text or overspending. Its checker was shown no planted fault, and no record was checked after the last fixes.
+Its leads: reads were stale by up to 2.8 s beside pastes at 10 Mbit/s, and on three cores node groups took 7 to over 40 s to become whole after a heal.
+
+| name | rank | state |
+| --- | --- | --- |
+| dropped-again-1 | C | fixed: `TestANewProcessThatIsBusyIsNotDroppedForTheArrearsOfEarlierOnes` |
+| counsel-5 | A | open, with no marked test |
+| counsel-6 | A | open, with no marked test |
+| counsel-7 | A | open, with no marked test |
+| counsel-9 | C | open, with no marked test |
+| rota-1 | B | open, with no marked test |
+| rota-2 | A | open, with no marked test |
+| revision-twice-1 | C | open, with no marked test |
+| left-seal-1 | A | open, with no marked test |
+| drill-1 | A | gone with the fix that caused it |
+
+A narrower wait for witness-2 was modelled and built, and left out, since no tester or full suite had tried it.
 
 ## Not worked on
 

@@ -42,3 +42,4 @@ An index with a whole job to do now runs at once, where it rested as long as it 
 
 ## Undone
 An index that waited for no spare time was tried, and undone. With it a returning site took 2.05 s on average in 15 returns, and once 3.5 s in another run. Without it, 10 returns took 1.6 s. So the fix and the test that are named above are no longer in the tree.
+The 3.5 s came again without it, and had [another cause](in-0.3/dropped-again-1.md). So it is worth trying again.

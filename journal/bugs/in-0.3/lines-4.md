@@ -11,6 +11,10 @@ Each stranger's request then takes one more, and closes the oldest connection wh
 
 ## What we tried that failed
 Serving hellos in turn for the whole grace of 2 s, and not for 1 s: 9 to 25% were still closed.
+
+Letting a stranger's first request share its connection's slot: the marked test passed, but a real node closed 2,825 of 8,000, against 2,731 without it (one run each, on three busy cores). So it was dropped, and that test shows only part of the cause.
+By reading, the rest is that the grace runs while a hello waits for the node, so a new connection closes one that has waited for 2 s.
+
 The next thing to try is to close first the connections that have been answered and are idle. K28's fix stays, since without it a crowd could let nobody in.
 
 ## Test
