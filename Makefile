@@ -4,7 +4,7 @@ build:
 	go build -o . ./cmd/...
 
 # By default the race detector maps the shadow of each large allocation anew, and every page of it then interrupts all the process's cores.
-# On a virtual machine that stalls a test for seconds: see journal/race-detector.md.
+# On a virtual machine that stalls a test for seconds: see journal/decisions/race-detector.md.
 export GORACE ?= clear_shadow_mmap_threshold=67108864
 
 # test-long runs the tests that take minutes or gigabytes, and those of open bugs. "make test test-long" runs both from one queue.
@@ -83,7 +83,7 @@ attacks:
 sim:
 	go test ./internal/check/sim -run 'Seeds|Rivals|Seals|Erasing|Reviews|Holds|Calls|Clocks|NodeGroups|OldDisks' -v -timeout 0 -seeds 100000 -groups 500 $(SIM)
 
-# The time limits of promise 6, in the simulator. A rare seed may fail: see journal/one-view-change-rule.md.
+# The time limits of promise 6, in the simulator. A rare seed may fail: see journal/decisions/one-view-change-rule.md.
 liveness:
 	go test ./internal/check/sim -run 'StayFresh|CostsNoAvailability' -timeout 0 -failures 1000 -seeds 100000 $(SIM)
 

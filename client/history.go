@@ -38,7 +38,7 @@ type HistoryFilter struct {
 	Author      string
 	Suggestions bool // also those that were rejected or found outdated
 	// Runs gives a person's run of typing as one entry, in whole words. It is off because a program that traces an edit looks for its ID;
-	// turn it on for people to read. See journal/history-from-the-log.md.
+	// turn it on for people to read. See journal/decisions/history-from-the-log.md.
 	Runs bool
 }
 

@@ -16,7 +16,7 @@ type ReadOptions struct {
 	At    string // exactly this version
 	After string // a version that includes this one
 	// Fresh rules out a text that lacks an acknowledged edit. It is off because it waits for another site, and fails at one that is cut off; turn
-	// it on before acting on what others wrote. Its gain was not measured; see journal/staying-fresh.md.
+	// it on before acting on what others wrote. Its gain was not measured; see journal/decisions/staying-fresh.md.
 	Fresh bool // a version that includes every edit acknowledged anywhere so far
 	Local bool // from the site's own copy, and never through another site
 }

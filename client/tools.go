@@ -63,7 +63,7 @@ type Found struct {
 type SearchOptions struct {
 	ReadOptions
 	// MatchCase tells "Term" from "term". It is off so that a search misses nothing; turn it on to find a defined term. Not measured;
-	// journal/search-in-place.md is about searching.
+	// journal/decisions/search-in-place.md is about searching.
 	MatchCase      bool
 	Limit, Context int
 }

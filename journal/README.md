@@ -3,228 +3,38 @@
 Why Quillmesh is built as it is: each problem, the options with their figures, and the wrong guesses. Entries are not rewritten when the code moves on,
 so for how things stand read [the architecture](../docs/architecture.md) and [performance](../docs/performance.md).
 
+## Fifteen decisions that stand
+
+Read these first, in this order.
+
+1. [No leader](decisions/main-job.md). Each site writes its own log, and two synced votes commit an entry, so an edit costs one round trip to the nearest site.
+2. [One rule for a view change](decisions/one-view-change-rule.md). Sites grade each other as up, slow or down, and only progress depends on a grade.
+3. [One ID, one content](decisions/one-id-one-content.md). A retry is applied and charged once, at any site.
+4. [The seal](decisions/seal.md). A disk is trusted after a crash only with proof that it is current. Otherwise writes wait.
+5. [The pool is held in escrow](decisions/pool-escrow.md). The debit is the admission, and tokens move only by a give and a take.
+6. [True spend](decisions/true-spend.md). A model call's hold is a debt that can only become a charge.
+7. [The merge rule](decisions/merge-rule.md). FugueMax keeps every insert, and old characters are purged a leaf at a time.
+8. [Conflicts are marks](decisions/conflict-marks.md). Patches that meet are both kept, and listed until a person settles them.
+9. [The deciding site](decisions/deciding-site.md). What must be decided once travels in the logs.
+10. [Documents apart](decisions/documents-apart.md). A shard applies an entry without its text, so a slow document delays only itself.
+11. [Snapshots list chunks](decisions/chunks.md). A returning site votes before it has copied the texts.
+12. [Sheets](decisions/sheets.md). Looks are on characters and IDs on things, so structure is never guessed from words.
+13. [One loop for each node](decisions/node-loop.md). All shards share one commit and one burst of messages. [Several loops](decisions/several-loops.md) were built, and are not in the product.
+14. [Formats are turned on](decisions/format-gate.md). A new format is written only once every node reads it, so an upgrade goes one node at a time.
+15. [The simulator runs the real core](decisions/simulator.md). The core has no clock, socket or goroutine, and mutants show that each rule is tested.
+
+## The rest
+
+| | |
+| --- | --- |
+| [The state](STATE.md) | what is done, what is open, and what comes next |
+| [Decisions](decisions/README.md) | every design decision, by subject, with those that were replaced |
+| [Measurements](measurements/README.md) | figures and independent checks, each of one build |
+| [Bugs](bugs/README.md) | one file for each, by the release in whose making it was found or fixed |
+
+## Words
+
 *The contract* is the [promises](../docs/promises.md) and the [API](../docs/api.md). *Peak*, *Hot*, *Firm* and *the floor* are [defined with the benchmarks](../docs/bench.md).
 *The design*, with its *model*, *studies* and *prototype*, is the work that came before this code. It is not in the repository, and its figures are marked as its own.
 Entries from before the rebuild use words that 0.1 coined, such as *meeting*, *card* and *heir*. [This table](words.md) gives today's word for each.
 The *testers*, *reviewers* and *independent checks* in these entries were models that had not written the code in question, and not people.
-
-[The state of the bugs](bugs/README.md) lists what is fixed, what is open and what to do next.
-
-**A decision still stands unless its line says otherwise.** *Partly replaced* names the part that has gone, and what took its place; the rest of that entry stands.
-*Record* marks measurements or a check of one build. The fixes that it led to stand, but its figures are that build's alone.
-
-## The protocol
-
-- [The main job](main-job.md): no leader, because of the wait for an acknowledgement; what prior art says of snapshots and budgets. **Start here.**
-- [Meetings](meetings.md): the card rides on the probe, and every participant works out the epoch for itself.
-  **Partly replaced:** who proposes a view, by [one rule](one-view-change-rule.md); the last pause, by [speculative entries](no-pause.md).
-- [No pause](no-pause.md): sites draft and go on witnessing through a meeting, so that no acknowledgement waits for one.
-- [One ID, one content](one-id-one-content.md): a replica that moves bequeaths its votes; a clash waits for its arbiter.
-- [Handing a shard over](handover.md): the process moves with its shard, so a move never needs both other sites.
-- [Staying fresh](staying-fresh.md): staleness waits only for what was acknowledged, so meetings and clashes do not cause it.
-  **Partly replaced:** its tests for a slow site, by [three grades](one-view-change-rule.md).
-- [One rule for a view change](one-view-change-rule.md): the protocol in six packages, three grades in place of 17 predicates, and 21 variants measured.
-- [Branches](branches.md): a version from a history that was given up is refused, and every other survives.
-- [Logs and snapshots](logs-and-snapshots.md): push once and fetch what is missing; a snapshot is a checkpoint; the ledger and the IDs are one stream.
-  **Partly replaced:** snapshots that held the texts, by [chunks](chunks.md).
-- [Documents apart](documents-apart.md): the shard applies an entry without its text, so a slow or a large document delays only itself.
-- [Chunks](chunks.md): a snapshot lists chunks and holds none; when a replica may vote before they have come.
-- [Partial snapshots](partial-snapshots.md): a wiped shard votes and serves before it has every document's record.
-- [Settings keep their order](settings.md): one version, one ID and one decision for five kinds of change, and a witness for each wall, share and revocation.
-- [Erasing a document](erasing.md): redacting the log in place, a legal hold that no erasure can beat, and scrubbing the store.
-- [A refill that lost history](whole-history.md): a learner that gave up too soon, and two sites that gave up their logs.
-
-## The text
-
-- [The merge rule](merge-rule.md): FugueMax, purged a leaf at a time.
-  **Partly replaced:** its marks of overlap, by [conflicts that last](conflicts.md).
-- [The index](text-index.md): finding an offset at an old version, with no rebuild.
-  **Partly replaced:** its totals, segments and purge, by [the second engine](text-speed.md).
-- [Faster and smaller](text-speed.md): the second engine, and the targets that it still misses.
-- [Giving memory back](flat-memory.md): what a burst left behind, and checkpoints that nobody feels.
-- [Old versions stay encoded](text-archive.md): a short document with a long history keeps a snapshot and a log, and decodes them when an old version is needed.
-- [Starts at any age, and refills](starts-and-refills.md): the new engine measured after 3,600,000 and 36,000,000 edits and with a 5 GB shard, six causes of wasted memory, and the targets that are still missed. *Record.*
-
-## Reviewing, history and Word
-
-- [Pins](pins.md): positions in a leaf, which need no stub when their characters are purged.
-- [Writing notes, links and cross-references](writing-notes.md): a link never changes, a note is one register whose rivals are listed, and an export revises the file's own XML.
-- [Sheets](sheets.md): looks on characters and IDs on things, in place of guessing; where the build left its model, and the laws.
-- [Suggestions and comments on sheets](suggested-structure.md): the parts of a plan, one suggestion on top of another, and what a comment costs plain text.
-- [What a sheet's keys mean](sheet-vocabulary.md): ranges without ends, one rule for references, and what is listed to check.
-- [Converting pins to values](conversion.md): one edit that changes no character and loses to any other, and edits that were planned before it.
-- [Tracked changes in notes and headers](changes-in-notes.md): a part keeps all its words, and an acceptance sets one register.
-- [Reverts on sheets](reverts-on-sheets.md): following an author's edits through the index, and knowing what has been taken back already.
-- [One rule for plain rewrites](plain-rule.md): how a flat edit keeps notes and looks, how often it is wrong, and whether it says so.
-- [Looks and registers](looks-and-registers.md): runs in the leaves, one stack of writes for paints and registers, and a paint that reaches without keeping its ends.
-- [Conflicts that last](conflicts.md): a symmetric rule for patches that meet, brackets that fold, what that costs, and what made it cheaper.
-  **Partly replaced:** its claims, by [marks](conflict-marks.md).
-- [Each side's whole wording](wordings.md): who wrote and deleted each character is kept where a conflict is open, and what that costs.
-- [Acceptances](acceptances.md): applied to the newest text, and in conflict as on their authors' bases.
-- [Lookouts](lookouts.md): the text keeps a waiting suggestion's rivals, so its base may expire.
-- [A request as its own probe](request-as-probe.md): a decision takes one round trip.
-- [Wordings that are exact, or say so](exact-wordings.md): a settlement recalls the rivals that it closed, and words in doubt are left out.
-- [Conflicts as marks](conflict-marks.md): one rule for patches that meet, found with no ranks and no search that grows; what it gained, and which targets it misses.
-- [Reviewing in the page](reviewing-in-the-page.md): why a phrase must be one suggestion, what the screenshots showed, and titles in the document's record.
-- [The index of history](history-index.md): deleted words from a second replay, a clause followed backwards, and an expiry that stranded a wiped site.
-  **Partly replaced:** where the words come from, by [history from the log](history-from-the-log.md), and the second text, by [history from the text](history-from-the-text.md).
-- [History from the log](history-from-the-log.md): what an entry carries, the agreed order read backwards, and runs of typing.
-- [History from the text](history-from-the-text.md): the index without a second merge, and a refilled site that asks another.
-- [Late words in a range's history](history-wedges.md): an insert that lands between a rival's new words and its old ones.
-- [Importing a folder](folder-import.md): a name that says which file it came from, so that resuming needs no record.
-- [Word files](word-files.md): an export that copies what was not touched, structure as pins, and a benchmark that hid half the memory.
-  **Partly replaced:** the pins, by [Word files on sheets](word-on-sheets.md): an export that weaves one sheet, hidden words as objects, and what Word shows.
-- [What goes out](what-goes-out.md): internal comments, amendments that need no order, and pruning the kept file by what the export refers to.
-- [Turns of a negotiation](turns.md): comparing files and not histories, one step at a time, and what an editor changes by saving.
-
-## The pool
-
-- [Escrow](pool-escrow.md): the debit is the admission, and tokens move only by a give and a take.
-- [Two wrong clocks](pool-clocks.md): the day can go back, because quota belongs to a date and a change of the limit skips the dates already opened.
-- [Steering](pool-steering.md): accounts pull quota ahead of demand, and run dry together.
-- [Holds and the limit](pool-holds-and-limit.md): one log closes each hold; how the limit changes within a day; every way in which an edit that was paid for got 429.
-- [The deciding site](deciding-site.md): requests and decisions travel in the logs; one round trip at every site; what finding the requests cost.
-- [True spend](true-spend.md): a model call's hold is a debt that can only become a charge; budgets as escrow within a shard; what the gateway bounds, and what its checks found.
-- [What the gateway assumed of providers](gateway-bounds.md): replayed thinking, models that search, errors that are not free, and proxies.
-- [Responses with a hard bound](gateway-responses.md): only what a request brings itself; and why a count of tokens has no hold.
-- [The Python client](python-client.md): generated calls over one method that retries, and fresh reads in place of remembering writes.
-- [A clause for an agent](clause-for-agents.md): words that can be quoted, with the rest beside them; and where a rejection's reason is kept.
-- [Who holds the pool](pool-holders.md): holds are listed, bounded for each credential and freed by a revocation; how hard the bound is; no scan of open holds.
-
-## Disks, links and nodes
-
-- [Turning a format on](format-gate.md): a roll call, a stamp on the store and a label on every message.
-- [Rolling restarts](rolling-restarts.md): a stop hands its shards over, and requests wait for them and follow them.
-- [Formats that can grow](formats-that-grow.md): protobuf for control records, what it costs, and a rolling upgrade to a second build.
-- [The disk](disk.md): one Pebble for 64 replicas, and a file for each large value.
-  **Partly replaced:** a commit from each replica, by [one for each turn of the node](node-loop.md).
-- [Unequal flags](unequal-flags.md): why the retention of history is one setting, and why the least `--memory` sets every site's limits.
-- [Closed after a restore](closed-after-a-restore.md): why only administrators get in until one confirms, and why that is a record in the list of revocations.
-- [Backups](backups.md): converting the disks of 0.1 one node at a time, and the tokens that a restore of node groups counted twice.
-- [IDs and ledgers expire](expiry.md): each site thins its own archive, and forgets an ID only when no site could apply its retry.
-- [The log stays in Pebble](disk-log.md): a segment log was built, was a little faster, and was removed.
-- [The WAL goes past the page cache](direct-wal.md): whole blocks into filled files, and a simulated disk that tears them.
-- [Links](links.md): suspect early, close late, relay around a cut, and stripe large messages.
-  **Partly replaced:** its own timeouts, by [one failure detector](node-parts.md).
-- [Congestion control](links-congestion.md): Reno, after BBR spoiled the p99 and CUBIC the heals.
-- [Paced copies](paced-copies.md): a return takes only what the line has to spare, in order of need.
-- [Packet loss](links-loss.md): a lossy link is braided over many connections, each with one write in flight.
-- [Starts with a large snapshot](large-starts.md): lanes dialled while it is encoded, and decoding beside the meeting.
-  **Partly replaced:** snapshots that held the texts, by [chunks](chunks.md).
-- [Late returns](late-returns.md): lanes and trunks that outlived a slow spell, and restarts that each lengthened the next.
-- [Probes](node-probes.md): one for all the shards that two nodes share.
-- [The seal](seal.md): memory that outlives the process proves that a disk is current, so a crash needs only one other site.
-- [Recovery without an operator](recovery-without-an-operator.md): retire a dead node at once and a silent site after 15 s; the waits that the model shows to be needed.
-- [Through another site](through-another-site.md): pass requests on while a shard has no host, and change back behind a barrier in time.
-- [Half alive](half-alive.md): grade a site or a node by its work, so that a crash loop, a narrow link or a limp is no worse than death.
-- [Placement](node-placement.md): claims in a gossiped table, with the other sites as witnesses.
-- [Recovery](node-recovery.md): why node groups were late after a fault, and the crowd of clients at a starting node.
-  **Partly replaced:** its wait of 1.8 s, which [a later trace](node-recovery-traced.md) took out.
-- [Late recoveries, traced](node-recovery-traced.md): a move at the wrong moment, a checker that delayed its own links, and a cure that made the crowd.
-- [Splits and slack](node-splits-and-slack.md): a split inside a site aged answers, not replicas; and what brings a healthy site nearest to stale.
-- [Watchers](node-watchers.md): each is a place in one shared backlog, with no queue of its own.
-- [Scale](scale.md): the Firm load on many nodes, and spreading shards by load.
-- [The tail at sixteen](scale-tail.md): watchers' packets, checkpoints all at once, and who takes a dead node's hot shard.
-- [Peak's tail and its CPU](peak-tail.md): rarer collections, what did not help, and how far an edit is from its roofline.
-- [The tail on separate machines, and Firm](tail-and-firm.md): Peak against a bare relay, Firm after the rebuild, what limits one document, and what would break first at 100 and 1,000 nodes. *Record.*
-
-## What clients meet
-
-- [An edit's way through HTTP](api-edit-path.md): a strict parser, and bounded memory for slow clients.
-  **Partly replaced:** its fixed memory for bodies, by [a share of the budget](containment.md).
-- [Agents' tools](api-agents-tools.md): searches used to share the next copy of the text; a replace must name its base.
-  **Partly replaced:** the shared copy, by [searching in place](search-in-place.md).
-- [The Day load, and searching the text where it lies](search-in-place.md): a filter for each leaf, built by readers, that also holds at old versions.
-- [Quotes, spaces and line ends that look alike](alike-forms.md): searching and quoting across their forms, and a replacement that keeps them.
-- [Hidden documents](api-hidden-documents.md): named versions and revocations are ordinary documents.
-  **Partly replaced:** revocations as a document, by [a set at every node](revocations.md); the zip as the way to upgrade, by [full backups](backups.md).
-- [Walls and shares](walls.md): rules that never change, in the revocations' list, and why someone behind a wall is refused whatever is about all documents.
-- [Single sign-on](sign-on.md): no state at the nodes, one ID for each login, and a key that cannot make an administrator.
-- [The audit log](audit-log.md): a stream for each process, and what a flood of refusals costs.
-- [Revocations](revocations.md): they left the shards, where a client could stall them, for a set that every node keeps. Also DNS rebinding, and metrics for strangers.
-- [Hostile readers](api-hostile-readers.md): bounds on redlines, outlines and bodies, turns shared among callers, and an index of named versions.
-- [Security](security.md): credentials that a cut-off site can check, and no signing key on any node.
-- [The editor's sync core](editor-sync.md): one edit on its way at a time, with no single authority.
-  **Partly replaced:** its comparing of texts, by [the cluster's own account](editor-identity.md).
-- [The editor deletes only what its user saw](editor-identity.md): the cluster says which character is which, and no texts are compared.
-- [The editor's speed](editor-speed.md): opening 3 MB, and typing in it under Peak.
-  **Partly replaced:** CodeMirror, by [ProseMirror](editor-prosemirror.md).
-- [The editor states its result](editor-sheets.md): it holds the sheet around the screen, and words and structure travel in one request.
-- [Typing over words that a colleague has changed](typing-over-a-rival.md): a deletion on the older base makes it a conflict at every site.
-- [The editor on ProseMirror](editor-prosemirror.md): the flat text stays the state, gaps stand for what is not drawn, and a clause of 70,000 characters.
-
-## Speed
-
-- [A load that can be believed](bench-load.md): open loop, with a record of every edit.
-- [The baseline](baseline.md) and [the scenarios' first runs](bench-first-runs.md): where the figures started. *Record.*
-- [Send while syncing](speed-parallel-send.md): the two disks work in parallel.
-- [The beat](speed-beat.md): what no acknowledgement waits for is gathered for a few ms.
-- [Showing an edit after one trip](one-trip.md): rival copies of an ID are ordered by stamps; a shorter beat and pause.
-- [Figures after the path was shortened](figures-after-one-trip.md): Peak, Day, Hot, overload and a return, beside 0.2.
-  **Partly replaced:** the gap between pushes, which [the work on Peak](speed-peak.md) took out.
-- [Peak](speed-peak.md): a hush for Go's monitor thread, an alarm when the nearest witness is late, and watchers written in rounds. Half a core is still missed.
-  **Partly replaced:** the shared writer for watchers, which [no longer paid](speed-hacks.md).
-- [Many edits in one request](batches.md): the same checks for each edit, no credits, and clients that pool only when edits crowd.
-- [Watching a range](range-watches.md): offsets that move, one index for each batch, and gzip made of shared pieces.
-- [One loop for each node](node-loop.md): less CPU on many documents, a longer wait on a very busy node, and why it has no tick.
-- [The loop at Peak, steps in parallel, and Day's tail](node-loop-parallel.md): a pool that kept nothing, four cores for a loop that is behind (removed), and why reservations wait for a view change.
-  **Partly replaced:** reservations that wait for a view change, by [ones that go through it](hot-day-and-pastes.md).
-- [Shards that sleep](sleeping-shards.md): an answer that brings no news needs no step. Idle is below 0.1's, and still misses its target.
-- [Hot's collapse, Day's wait and pastes](hot-day-and-pastes.md): longer merge jobs, input before timers, reservations through a view change, and what conflicts then cost.
-- [The figures after the rebuild](figures-after-the-rebuild.md): the first whole run of `make performance`, where each table comes from, and the runs that failed.
-- [Fan-out](speed-fan-out.md): 10 ms between a watcher's batches.
-- [Which speed-ups still pay](speed-hacks.md): five hand-made parts, each switched off and measured. Only the shared writer for watchers could go.
-- [The express lane](speed-express.md): a loop of our own beside `net/http`, for runs of edits.
-- [One hot document](speed-hot.md): short turns, huge pages (since removed), and the one goroutine that was the ceiling.
-  **Partly replaced:** merging on one goroutine, by [several cores](speed-lanes.md).
-- [Merging one document on several cores](speed-lanes.md): scouts and lanes; huge pages lose again; Hot holds for a minute, and then collapses.
-- [A 16 MiB paste](speed-paste.md): its patches go ahead of its entry, a long copy stops the collector, and 500,000 patches rebuild the tree once.
-  **Partly replaced:** stubs in the log, by [payloads that are chunks](chunks.md).
-- [Overload](speed-overload.md): shed on the backlog of unapplied entries, and ration heavy edits.
-- [Admission](admission.md): windows that follow the measured wait, and the lightest writer goes first. **Taken back,** for [windows that follow the rate](bugs/in-0.3/K27.md).
-  **Partly replaced:** the ration of heavy edits, by [merging in jobs](documents-apart.md).
-- [Taking the figures again](figures.md): what neighbours and short windows had hidden, and two collapses at Hot. *Record.*
-- [The collapse at Hot](hot-collapse.md): a client port that filled up, a sweep that tipped the balance, and retries that made each edit dearer.
-- [A flood is slowed](flood-rate-limit.md): a rate limit from the memory that the last two minutes need, in place of a stall.
-- [Hot and overload after the rebuild](hot-and-overload.md): the targets that are missed, what images cost, and a 413 that should have been a 503. *Record.*
-
-## How we know
-
-- [The bugs](bugs): one file for each, with how it showed, its cause, its fix, its test and what the fix cost.
-- [What the fixes cost](cost-of-the-fixes.md): Peak and a return, before and after. *Record.*
-- [The check of the fixes](check-of-the-fixes.md): every run of an independent check under faults, and what it found. *Record.*
-- [The check of the page](check-of-the-page.md): an independent check of the editor, of changes in notes, and of restores, spend and memory. *Record.*
-- [The check of settings and exports](check-of-settings-and-exports.md): 96 faults, 77,493 requests, and marked words in every export. *Record.*
-- [The rebuild](rebuild.md): sizes before and after, an independent reader, the release's seeds again, and what is still wrong. *Record.*
-- [A node in parts](node-parts.md): one failure detector, and node groups under the simulator.
-- [Operations, and one way to them](operations-table.md): operations leave the node, and one dispatcher applies the rules that each handler had to remember.
-- [The simulator](simulator.md): seeds, scenarios and mutants, and the bugs that they found.
-- [The simulator before 0.2](simulator-at-0.2.md): every kind of seed on one build, and the five faults that they showed.
-- [A model of freshness](fresh-model.md): an independent check of probes, echoes and seconding, and the loss that it found. *Record.*
-- [The independent check](independent-check.md): a judge that sees only what clients see.
-- [Separate machines](separate-machines.md): real partitions, power loss and a destroyed site. *Record.*
-- [The check of release 0.1](release-check.md): hours of faults on the final code, with very large edits and drains, and again on separate machines. *Record.*
-- [A site loses power for 30 minutes](long-outage.md): under Day the contract returned in 18.6 s and the p99 did not hold; promise 2 at Peak, and a text that was loaded for ever. *Record.*
-- [Promise 2, timed on the fixed code](timed-returns.md): returns after a wipe, a long absence and a reset; the 3 s are often missed. *Record.*
-- [Tests that starved each other](race-detector.md): the race detector, page faults and 32 cores.
-- [Containment](containment.md): one budget for memory, a reserve on the disk, and attacks on real processes.
-- [The review](review.md): the contract sentence by sentence, and attacks on a secure cluster. *Record.*
-- [A new user's trial](new-user-trial.md): the tour and the three guides word for word, and a zip that lost more than it said.
-- [New faults for the check](extended-faults.md): double faults, two clocks, revocation and holds, without changing old seeds.
-- [Fault tests that changed after 0.1](changed-fault-tests.md): an independent reading of each, the eight that had become weaker, and tokens that an override counted twice. *Record.*
-- [The late answers of the release's seeds, traced](late-answers.md): a busy node that blamed its client, a text loaded after its handoff, and what is only a machine with no idle core.
-- [A starved node starved itself further](starved-nodes.md): a check that collapsed on a slow machine, and a collector that was paced by the wrong signal.
-- [The check of the rebuild](check-of-the-rebuild.md): an independent check on one machine and on several, with restores and idle documents, and the override that never ended. *Record.*
-- [Reviewing under faults](review-check.md): a rewrite that was never decided, a handoff that forgot its decisions, and 400 agents who stopped a cluster. *Record.*
-- [The check of release 0.2](check-of-0.2.md): the contract sentence by sentence, faults on one machine and on several, a stop that hung, and what is still open. *Record.*
-- [The check of the seal](check-of-the-seal.md): old copies, copied seals, restarts and cuts under load, beside the last release, with five fixes. *Record.*
-- [The check of sheets](check-of-sheets.md): upgrades from 0.2, random work under faults, bad slices and the page, with five finds. *Record.*
-- [The check of marks and history](check-of-marks-and-history.md): 14,201 lists of conflicts against an oracle, under faults, purging and upgrades, with six finds. *Record.*
-- [Tests that changed with sheets](changed-tests-of-sheets.md): an independent reading, with two regressions mended and three marked as open. *Record.*
-- [Tests that were eased in 0.3](changed-tests-of-0.3.md): an independent reading, what was put back, and the tests that could skip. *Record.*
-- [The second security review](security-review-2.md): sign-on, the gateway, Word files and reviewing, and requests of a hundred bytes that took gigabytes. *Record.*
-- [How long the tests take](test-time.md): the race detector only where goroutines meet, and a flake that was a sign-in which never closed.
-  **Partly replaced:** its stages, by [one queue](test-queue.md).
-- [One queue for the tests](test-queue.md): longest first, with quiet cores only for the tests that judge time, and a verdict wanted from every test.
-- [A guard for speed](speed-guard.md): counts of allocations and of statements for each edit, in place of a clock.
-- [Speed work that is held back](held-back.md): admission, the index of titles and a shorter tail wait for the last wrong answers.

@@ -67,14 +67,14 @@ func (o *benchOptions) addFlags(cmd *cobra.Command) {
 	flags.IntVar(&o.Watchers, "watchers", 0, "watchers of the contract (default: the scenario's)")
 	flags.IntVar(&o.RangeWatchers, "range-watchers", 0, "also so many watchers of 5,000 characters each, all at the first site")
 	// --gzip cuts a whole watch at Peak from 257 to 81 kB/s. Off because the published figures were taken without it; turn it on to measure what
-	// compression costs a node. See journal/range-watches.md.
+	// compression costs a node. See journal/decisions/range-watches.md.
 	flags.BoolVar(&o.Gzip, "gzip", false, "the watchers that are not timed ask for compressed streams")
 	flags.DurationVar(&o.Batch, "batch", 0, "gather edits for this long, and send them in one request (default: each alone)")
 	flags.IntVar(&o.Connections, "connections", 0, "the most for edits to each site (default: as many as there are descriptors for)")
 	flags.StringVar(&o.Doc, "doc", "bench", "the document to make, or to go on with")
 	flags.Uint64Var(&o.Seed, "seed", 0, "for arrivals and edits (default: random)")
 	// --any-node measures the hop inside a site too. Off because the published figures were taken without it; turn it on to play clients behind a
-	// load balancer. The hop was not measured with it; see journal/scale.md for the runs without.
+	// load balancer. The hop was not measured with it; see journal/decisions/scale.md for the runs without.
 	flags.BoolVar(&o.AnyNode, "any-node", false, "spread edits over a site's nodes, not sending them to the document's owner")
 	flags.DurationSliceVar(&o.delays, "delays", []time.Duration{lab.Standard[0][1], lab.Standard[1][2], lab.Standard[0][2]},
 		"one way, between the first and second site, the second and third, and the first and third")
@@ -87,7 +87,7 @@ func (o *benchOptions) addFlags(cmd *cobra.Command) {
 	flags.IntVar(&o.Parts, "parts", 1, "load machines at each site, which split Firm's documents")
 	flags.IntVar(&o.Part, "part", 0, "which of them this is, from 0")
 	// --own-ledger saves the minutes that long ledgers take to cross a link (not timed). Off because sums are a weaker check than rows; turn it on
-	// for large runs from several machines. See journal/scale.md.
+	// for large runs from several machines. See journal/decisions/scale.md.
 	flags.BoolVar(&o.OwnLedger, "own-ledger", false, "with --from, read only that site's ledger, and compare the others' sums: long ones take minutes to cross a link")
 	flags.Int64Var(&o.startAt, "start-at", 0, "start the load at this Unix `time`")
 	flags.StringVar(&o.Meet, "meet", "", "start once all the load machines with this new `name` are ready")
@@ -98,7 +98,7 @@ func (o *benchOptions) addFlags(cmd *cobra.Command) {
 	flags.Int64Var(&o.Lab.PoolLimit, "pool-limit", 0, "its pool (default: ample, unless the scenario is about the limit)")
 	flags.IntVar(&o.Lab.Bandwidth, "bandwidth", 0, "the `bytes` a second that each of its sites can receive (default: no limit)")
 	// --secure measures a cluster as it is deployed: TLS took an acknowledgement from 84.1 to 84.7 ms, and a restart from 0.80-0.89 to 1.11-1.12
-	// s. Off because most published figures are without it; turn it on to judge a time limit. See journal/security.md.
+	// s. Off because most published figures are without it; turn it on to judge a time limit. See journal/decisions/security.md.
 	flags.BoolVar(&o.Lab.Secure, "secure", false, "run it with TLS and credentials")
 	flags.StringVar(&o.Lab.Dir, "data", "", "keep its disks and logs in this `folder` (default: a temporary one)")
 	flags.IntVar(&o.Lab.Port, "port", 0, "its first client port (default: free ones)")

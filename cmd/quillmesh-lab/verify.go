@@ -52,13 +52,13 @@ Slow, full and failing disks are drawn only if the program was built with "-tags
 	flags.DurationVar(&check.Longest, "longest-fault", 7*time.Second, "how long a fault may last; 0 for no faults")
 	flags.Int64Var(&check.Load.Limit, "pool-limit", 0, "tokens a day (default: four fifths of what the load asks for)")
 	// --secure checks TLS, credentials and revocations under faults too. Off so that a recorded command repeats the same run; turn it on before a
-	// release. Its gain was not measured; see journal/release-check.md.
+	// release. Its gain was not measured; see journal/measurements/release-check.md.
 	flags.BoolVar(&check.Secure, "secure", false, "turn on TLS and credentials")
 	// --keep lets a round that passed be judged again. Off because records are large; turn it on when you change the judge. Not measured;
-	// journal/independent-check.md is about the record.
+	// journal/decisions/independent-check.md is about the record.
 	flags.BoolVar(&check.Keep, "keep", false, "keep the record of every round")
 	// --late-ok keeps a crowded machine from failing a run that has nothing wrong. Off because time limits are promises; turn it on only when the
-	// cores are shared. Not measured; see journal/starved-nodes.md.
+	// cores are shared. Not measured; see journal/decisions/starved-nodes.md.
 	flags.BoolVar(&lateOK, "late-ok", false, "report missed time limits but do not fail on them, as on a busy machine")
 	cmd.AddCommand(verifyRecordCommand(), verifyJudgeCommand(), verifyCallsCommand(), verifyReviewsCommand(), &cobra.Command{
 		Use: "links", Short: "Carry the links of a check, apart from its load", Hidden: true,
@@ -79,13 +79,13 @@ func verifyLoadFlags(cmd *cobra.Command, load *drive.Config) {
 	flags.IntVar(&load.Pasters, "pasters", 0, "clients that each make a very large edit every few seconds: up to 16 MiB, or 100,000 patches")
 	flags.IntVar(&load.RangeWatchers, "range-watchers", 0, "watchers of ranges, each checked against a read after every event")
 	// --batches checks POST /v1/edits too: one run had 20,695 edits acknowledged that way. Off so that a recorded seed keeps its load; turn it on
-	// after a change to that route, and before a release. See journal/batches.md.
+	// after a change to that route, and before a release. See journal/decisions/batches.md.
 	flags.BoolVar(&load.Batches, "batches", false, "send half of the edits in batches")
 	// --tools checks the agents' tools under faults too. Off so that a recorded seed keeps its load; turn it on after a change to them, and before
-	// a release. Its gain was not measured; see journal/release-check.md.
+	// a release. Its gain was not measured; see journal/measurements/release-check.md.
 	flags.BoolVar(&load.Tools, "tools", false, "also search, replace by quotation, name versions and list the documents")
 	// --mixed-connections checks edits on connections of their own too, and HTTP/2. Off so that a recorded seed keeps its load; turn it on after a
-	// change to how requests are read, and before a release. Its gain was not measured; see journal/release-check.md.
+	// change to how requests are read, and before a release. Its gain was not measured; see journal/measurements/release-check.md.
 	flags.BoolVar(&load.Mixed, "mixed-connections", false, "give most edits connections of their own, and with TLS use HTTP/2 as well")
 	flags.DurationVar(&load.Period, "pool-period", 10*time.Second, "length of a pool day")
 	flags.BoolVar(&load.LimitChanges, "limit-changes", true, "lower and restore the limit in the second half of each round")

@@ -99,7 +99,7 @@ func addWallCommand() {
 	flags.StringArrayVar(&wall.Groups, "group", nil, "a group to keep out; may be repeated")
 	flags.StringVar(&wall.Reason, "reason", "", "for other administrators to read")
 	// --lift lets someone back in. Off so that a slip shuts out and never lets in; turn it on when the wall has ended. Not measured; see
-	// journal/walls.md.
+	// journal/decisions/walls.md.
 	flags.BoolVar(&lift, "lift", false, "lift the wall")
 	for _, part := range parts { // A wall is lifted whole, never for one name.
 		command.MarkFlagsMutuallyExclusive(part, "lift")

@@ -29,7 +29,7 @@ func init() {
 		return err
 	}).Flags()
 	flags.StringVar(&change.Text, "text", "", "its new `words`")
-	// --external and --internal say who may read it. Both are off because a change of words should keep its audience. See journal/what-goes-out.md.
+	// --external and --internal say who may read it. Both are off because a change of words should keep its audience. See journal/decisions/what-goes-out.md.
 	flags.BoolVar(&external, "external", false, "let it go to the other side in a Word file")
 	flags.BoolVar(&internal, "internal", false, "keep it from the other side")
 	command.MarkFlagsOneRequired("text", "external", "internal")

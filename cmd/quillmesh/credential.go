@@ -61,7 +61,7 @@ NAME is the author of the holder's edits. "quillmesh revoke" ends a credential e
 	flags.StringVar(&grant.RealName, "real-name", "", `shown beside NAME, such as "Åsa Berg"`)
 	flags.StringArrayVar(&grant.Groups, "group", nil, "a group for shares and walls; may be repeated")
 	// --suggest-only keeps the holder's changes out of the text until a person accepts them. Off because editors and agents are there to edit;
-	// turn it on for an outsider or an untried agent. Not measured; see journal/security-review-2.md.
+	// turn it on for an outsider or an untried agent. Not measured; see journal/measurements/security-review-2.md.
 	flags.BoolVar(&grant.SuggestOnly, "suggest-only", false, "let an editor or an agent suggest and comment, but change no text")
 	flags.Var(&life, "expires", "how long it lasts, such as 90d or 12h")
 	flags.IntVar(&grant.Rate, "rate", auth.DefaultRate, "requests a second, at each node")
@@ -69,7 +69,7 @@ NAME is the author of the holder's edits. "quillmesh revoke" ends a credential e
 	flags.IntVar(&grant.Holds, "holds", auth.DefaultHolds, "reservations open at once, in the whole cluster")
 	flags.Float64Var(&grant.HoldPercent, "hold-percent", auth.DefaultHoldPercent, "the share of the pool's limit that they may hold together")
 	// --gateway-only makes the pool count what the models really use, not what the agent says. Off because it needs nodes with --provider; turn it
-	// on for every agent once they have that. Its gain was not measured; see journal/true-spend.md.
+	// on for every agent once they have that. Its gain was not measured; see journal/decisions/true-spend.md.
 	flags.BoolVar(&grant.GatewayOnly, "gateway-only", false, "for an agent: it may not declare tokens, so each of its edits must name a model call")
 	flags.TimeVar(&grant.After, "after", time.Time{}, []string{time.RFC3339}, "for a name that was revoked away from --keys: exactly the time of that, as a node's refusal gives it")
 	root.AddCommand(cmd)

@@ -39,6 +39,6 @@ The ledger keeps its rows. Backups that were made before still hold the text.`,
 		return nil
 	})
 	// --yes lets the erasure go ahead. Off because it cannot be undone; turn it on once you have checked the name. Not measured; see
-	// journal/erasing.md.
+	// journal/decisions/erasing.md.
 	flags.BoolVar(&yes, "yes", false, "confirm that it is to be erased for good")
 }

@@ -34,7 +34,7 @@ func init() {
 	flags.IntVar(&part.From, "from", 0, "only the changes that made the text from this offset on")
 	flags.IntVar(&part.To, "to", math.MaxInt32, "and up to this one")
 	// --suggestions shows what was proposed and never applied. Off because that did not change the text; turn it on to see all that an author
-	// tried. Not measured; journal/history-index.md is about the history.
+	// tried. Not measured; journal/decisions/history-index.md is about the history.
 	flags.BoolVar(&filter.Suggestions, "suggestions", false, "also the suggestions that were rejected or outdated")
 	// --json gives output that a program can read. Off because people read this; turn it on in scripts. Not measured; no journal entry.
 	flags.BoolVar(&asJSON, "json", false, "print a line of JSON for each edit, without joining keystrokes or shortening long passages")
@@ -125,7 +125,7 @@ func init() {
 		return err
 	}).Flags()
 	// --restore brings an earlier text back. Off because that deletes others' later work; turn it on once you have read what it would change. Not
-	// measured; see journal/bugs/clients-6.md.
+	// measured; see journal/bugs/0.2/clients-6.md.
 	flags.BoolVar(&restore, "restore", false, "make the document read like that again, by one edit; without --base, only show what that would change")
 	flags.StringVar(&base, "base", "", "the version of the present text that you have read; what others have written since is kept")
 

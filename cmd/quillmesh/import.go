@@ -64,7 +64,7 @@ The files that are refused are listed. Run the same command again to go on after
 		return importText(ctx, c, args[0], text)
 	}).Flags()
 	// --replace lets a file that was edited elsewhere change a document that has text. Off because that deletes words; turn it on, with the --base
-	// of the export, to bring such a file back. Not measured; see journal/editor-identity.md.
+	// of the export, to bring such a file back. Not measured; see journal/decisions/editor-identity.md.
 	flags.BoolVar(&replace, "replace", false, "edit the words in which the file differs from the text at --base")
 	flags.StringVar(&base, "base", "", "the version that the file was exported from")
 	flags.IntVar(&parallel, "parallel", 8, "how many of a folder's files to import at once")

@@ -63,7 +63,7 @@ node's directory to its machine again, and restart the nodes one at a time, that
 	flags.Int64Var(&described.PoolLimit, "pool-limit", cluster.DefaultLimit, "tokens a day, at the founding")
 	flags.DurationVar(&described.PoolPeriod, "pool-period", cluster.DefaultPeriod, "the length of a pool day")
 	// --renew replaces certificates that are about to end. Off so that adding a node leaves the others' keys alone; turn it on when a node warns
-	// of the date. Not measured; see journal/bugs/security-new-5.md.
+	// of the date. Not measured; see journal/bugs/0.2/security-new-5.md.
 	flags.BoolVar(&renew, "renew", false, "give every node a new certificate")
 	flags.StringVar(&revoke, "revoke", "", "SITE/NODE: end that node's certificates, and give it a new one")
 	root.AddCommand(cmd)

@@ -34,10 +34,10 @@ func init() {
 		return nil
 	})
 	// --place keeps a document and all its history. Off so that the bare command only reports; turn it on when the document must be preserved. Not
-	// measured; see journal/erasing.md.
+	// measured; see journal/decisions/erasing.md.
 	command.Flags().BoolVar(&place, "place", false, "refuse to erase the document or its named versions, and keep all its history")
 	// --lift lets the document be erased again. Off so that the bare command only reports; turn it on when that duty ends. Not measured; see
-	// journal/erasing.md.
+	// journal/decisions/erasing.md.
 	command.Flags().BoolVar(&lift, "lift", false, "end the hold")
 	command.MarkFlagsMutuallyExclusive("place", "lift")
 }

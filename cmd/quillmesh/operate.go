@@ -28,7 +28,7 @@ after 15 seconds, or when one of them is told to stop. Nothing is lost, and the 
 func init() {
 	var sure bool
 	// --yes lets writes go on without a site that they wait for. Off because acknowledged edits may be lost; turn it on only if that site will not
-	// return. Not measured; see journal/recovery-without-an-operator.md.
+	// return. Not measured; see journal/decisions/recovery-without-an-operator.md.
 	addNodeCommand(&cobra.Command{
 		Use: "override SITE", Short: "Go on without a site that is gone for good, at the risk of losing edits", Args: cobra.ExactArgs(1),
 		Long: `Go on without a site that is gone for good. Use it only when "quillmesh status" says that writes wait
@@ -50,7 +50,7 @@ Given the node's own site, it moves the shards of that site's missing nodes with
 func init() {
 	var undo bool
 	// --undo puts a drained node back to work without a restart. Off because the command is for draining; turn it on when the maintenance is
-	// called off. Not measured; journal/handover.md is about draining.
+	// called off. Not measured; journal/decisions/handover.md is about draining.
 	addNodeCommand(&cobra.Command{
 		Use: "drain", Short: "Move a node's shards to its neighbours, and wait until it may be stopped", Args: cobra.NoArgs,
 	}, 0, func(ctx context.Context, c *client.Client, _ []string) error {

@@ -40,7 +40,7 @@ func init() {
 	flags.IntVar(&options.Range.To, "to", 0, "stop before this character")
 	flags.StringVar(&options.At, "at", "", "read exactly this version")
 	// --fresh rules out a text that lacks an acknowledged edit. Off because it waits for another site, and fails at one that is cut off; turn it
-	// on before acting on what others wrote. Its gain was not measured; see journal/staying-fresh.md.
+	// on before acting on what others wrote. Its gain was not measured; see journal/decisions/staying-fresh.md.
 	flags.BoolVar(&options.Fresh, "fresh", false, "include every edit acknowledged anywhere so far")
 	// --json gives output that a program can read. Off because people read this; turn it on in scripts. Not measured; no journal entry.
 	flags.BoolVar(&asJSON, "json", false, "print the version and staleness too, as JSON")
@@ -84,7 +84,7 @@ func init() {
 	}).Flags()
 	flags.StringVar(&name, "named", "", "export this named version instead")
 	// --clean gives a final text. Off because a draft in negotiation needs its tracked changes; turn it on to sign. --force gives it with conflicts
-	// open, and is off because their wordings run together. --internal is off because that file must stay in the firm. See journal/what-goes-out.md.
+	// open, and is off because their wordings run together. --internal is off because that file must stay in the firm. See journal/decisions/what-goes-out.md.
 	flags.BoolVar(&word.Clean, "clean", false, "write only the agreed text to a .docx, with no tracked changes and no comments")
 	flags.BoolVar(&word.Force, "force", false, "with --clean, write it even while a conflict is open")
 	flags.BoolVar(&word.Internal, "internal", false, "write the firm's own .docx, with internal comments, reasons and outdated suggestions")

@@ -13,7 +13,7 @@ import (
 func init() {
 	var sure bool
 	// --yes lets everyone in. Off because a restore brings back revoked credentials and erased documents; turn it on once they have been revoked and
-	// erased again. Not measured; see journal/closed-after-a-restore.md.
+	// erased again. Not measured; see journal/decisions/closed-after-a-restore.md.
 	addClientCommand(&cobra.Command{
 		Use: "reopen", Short: "Let everyone in again, after a restore of the whole cluster", Args: cobra.NoArgs,
 		Long: `After a full backup has been restored at every site, a secure cluster lets in only administrators.

@@ -14,7 +14,7 @@ import (
 func init() {
 	var sure bool
 	// --yes lets the period become shorter. Off because history that is deleted cannot be brought back; turn it on once the period has been checked.
-	// Not measured; see journal/unequal-flags.md.
+	// Not measured; see journal/decisions/unequal-flags.md.
 	addClientCommand(&cobra.Command{
 		Use: "retention [PERIOD]", Short: "Show or change how long the cluster keeps history", Args: cobra.MaximumNArgs(1),
 		Long: `Show or change how long the cluster keeps history. Give a period such as 400d or 36h, or 0 for ever.

@@ -143,7 +143,7 @@ func init() {
 	flags.StringVar(&on, "on", "", "the `words` to comment on, which must occur once")
 	flags.StringVar(&comment.ReplyTo, "reply-to", "", "the `ID` of a comment")
 	// --external shows a comment to the other side. Off because a comment may be privileged; turn it on for words that are meant for them.
-	// See journal/what-goes-out.md.
+	// See journal/decisions/what-goes-out.md.
 	flags.BoolVar(&comment.External, "external", false, "let it go to the other side in a Word file")
 	command.MarkFlagsOneRequired("on", "reply-to")
 	command.MarkFlagsMutuallyExclusive("on", "reply-to")

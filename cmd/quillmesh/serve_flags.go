@@ -53,7 +53,7 @@ func (f *serveFlags) add(flags *pflag.FlagSet) {
 	flags.StringArrayVar(&f.providerModels, "provider-model", nil, "openai=MODEL or anthropic=MODEL, once for each that agents may call (default: any but a remote router's, and those that search)")
 	flags.DurationVar(&f.stopWithin, "stop-within", 15*time.Second, "how long a clean stop may spend handing shards over, and waiting for model calls")
 	// --insecure needs no keys, and saves little else: 0.6 ms of an 84.7 ms acknowledgement, and 0.2 to 0.3 s of a restart. Off because anyone who
-	// reaches the node could then read, edit and spend; turn it on only for trials on one machine. See journal/security.md.
+	// reaches the node could then read, edit and spend; turn it on only for trials on one machine. See journal/decisions/security.md.
 	flags.BoolVar(&f.insecure, "insecure", false, "turn off authentication and TLS")
 	flags.DurationVar(&f.clockOffset, "clock-offset", 0, "shift this node's wall clock, to test skew")
 	// --log-json gives logs that a program can read. Off because text is easier on a terminal; turn it on for a log collector. Not measured; no

@@ -44,7 +44,7 @@ MEASURED is what the gateway charged for model calls. DECLARED is the rest, for 
 	flags.StringVar(&query.Agent, "agent", "", "only this agent's tokens")
 	flags.StringVar(&query.Model, "model", "", "only this model's tokens")
 	// --csv gives output that a spreadsheet can read. Off because people read this; turn it on for the accounts. Not measured; see
-	// journal/bugs/spend-15.md.
+	// journal/bugs/0.2/spend-15.md.
 	flags.BoolVar(&asCSV, "csv", false, "print CSV")
 }
 

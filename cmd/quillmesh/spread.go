@@ -10,7 +10,7 @@ import (
 )
 
 // addHereFlag is for a wall or a revocation. --here lets a site that is cut off enforce one by itself. It is off because the command
-// then stops at the first node that answers, and the change may be on one disk; turn it on for a site that is waiting. See journal/settings.md.
+// then stops at the first node that answers, and the change may be on one disk; turn it on for a site that is waiting. See journal/decisions/settings.md.
 func addHereFlag(flags *pflag.FlagSet, here *bool) {
 	flags.BoolVar(here, "here", false, "apply it at the site of --url, even if that is cut off from the others")
 }

@@ -24,7 +24,7 @@ func init() {
 	flags.StringVar(&sending.Against, "against", "", "until a reply has come: `import` if the imported file was theirs, or none for a first draft of our own")
 	flags.StringVar(&sending.ID, "id", "", "the turn's `ID`, which makes the command safe to repeat")
 	flags.StringVar(&again, "turn", "", "record nothing, and write the file of the turn with this `ID` again")
-	// --force sends rival wordings and misplaced notes as they stand. It is off because the other side would read those as ours. See journal/turns.md.
+	// --force sends rival wordings and misplaced notes as they stand. It is off because the other side would read those as ours. See journal/decisions/turns.md.
 	flags.BoolVar(&sending.Force, "force", false, "send even while a conflict or an item to check is open")
 
 	var receiving client.Receiving
@@ -35,9 +35,9 @@ func init() {
 	}).Flags()
 	flags.StringVar(&receiving.Turn, "turn", "", "the `ID` of the turn that it answers (default: what the file says)")
 	flags.StringVar(&receiving.ID, "id", "", "the reply's `ID`")
-	// --force is for a draft that they have written anew. It is off because a wrong file would close all their pending changes. See journal/turns.md.
+	// --force is for a draft that they have written anew. It is off because a wrong file would close all their pending changes. See journal/decisions/turns.md.
 	flags.BoolVar(&receiving.Force, "force", false, "take even a file that does not seem to be a reply")
-	// --replace is for a file that takes the place of their last. It is off because a second reviewer's file would close the first one's changes. See journal/bugs/in-0.3/screens-2.md.
+	// --replace is for a file that takes the place of their last. It is off because a second reviewer's file would close the first one's changes. See journal/bugs/0.3.1/screens-2.md.
 	flags.BoolVar(&receiving.Replace, "replace", false, "take even a file that seems to be old, or that lacks undecided changes which came in another")
 
 	addClientCommand(&cobra.Command{

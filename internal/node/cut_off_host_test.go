@@ -8,8 +8,8 @@ import (
 	"quillmesh.dev/quillmesh/internal/lab"
 )
 
-func TestBugAHostThatWakesCutOffFromItsNeighbourGivesAnOlderText(t *testing.T) {
-	known.Bug(t, "disks-8", `a read lacks "ann:1": 200`)
+func TestUnfixableAHostThatWakesCutOffFromItsNeighbourGivesAnOlderText(t *testing.T) {
+	known.Limit(t, "disks-8", `a read lacks "ann:1": 200`)
 	p := startPair(t)
 	read := "GET /v1/docs/" + p.docs[0]
 	base := p.Do(p.host, "", read, "").Version

@@ -15,7 +15,7 @@ import (
 )
 
 // When a node's process ends, its neighbours tell the other sites, which then retire its replicas at once.
-// From then on either of those sites may crash and restart without it, and the neighbours take its shards (see journal/recovery-without-an-operator.md).
+// From then on either of those sites may crash and restart without it, and the neighbours take its shards (see journal/decisions/recovery-without-an-operator.md).
 //
 // Silence is not evidence enough: a node that is only paused or cut off can still pair with one other site,
 // and retiring it would take that away. So a neighbour reports only a node whose own machine refuses connections to it.

@@ -25,7 +25,7 @@ const patience = time.Minute
 var near = lab.Triangle(4*time.Millisecond, 8*time.Millisecond, 12*time.Millisecond)
 
 // -race-nodes finds data races in whole nodes. Off because the detector starves a cluster; turn it on, with idle cores, after a change to a
-// node's goroutines. Its gain was not measured; see journal/race-detector.md.
+// node's goroutines. Its gain was not measured; see journal/decisions/race-detector.md.
 var raceNodes = flag.Bool("race-nodes", false, "build the nodes with the race detector, which needs many cores")
 
 // sized is a cluster with so many nodes at each site.

@@ -160,7 +160,7 @@ func (r *residents) auditAll() {
 	}
 }
 
-// -roll takes the figures of journal/rolling-restarts.md. Off because that needs minutes and quiet cores; turn it on after a change to stops or moves.
+// -roll takes the figures of journal/decisions/rolling-restarts.md. Off because that needs minutes and quiet cores; turn it on after a change to stops or moves.
 var rolledProgram = flag.String("roll", "", "measure a rolling restart of this program, on the standard links")
 
 func TestMeasureARollingRestart(t *testing.T) {

@@ -225,7 +225,7 @@ var ailments = map[string]func(*testing.T, *lab.Node){
 	},
 }
 
-// -stay takes the figures of journal/through-another-site.md. Off because that needs minutes and quiet cores; turn it on after a change to routing.
+// -stay takes the figures of journal/decisions/through-another-site.md. Off because that needs minutes and quiet cores; turn it on after a change to routing.
 var stayedProgram = flag.String("stay", "", "measure what clients who cannot change node suffer from this program's faults, on the standard links")
 
 func TestMeasureClientsWhoStay(t *testing.T) {

@@ -1,6 +1,6 @@
 // Package ooxml reads and rewrites the parts of an Office file without changing a byte that it is not told to.
 // It goes through a part as a stream, an element at a time, and keeps each element's own bytes beside its tree.
-// encoding/xml can give those bytes too, but takes several times as long (journal/word-files.md).
+// encoding/xml can give those bytes too, but takes several times as long (journal/decisions/word-files.md).
 package ooxml
 
 import (

@@ -18,7 +18,7 @@ import { eventually, launch, Person } from "./person";
 const setting = (name: string, otherwise: number) => Number(process.env[name] ?? otherwise);
 const [rate, keys, opens, slowdown] = [setting("RATE", 2000), setting("KEYS", 600), setting("OPENS", 10), setting("SLOWDOWN", 1)];
 // WORD=1 times typing in a Word contract: 19 / 52 ms at the median and p99, against 18 / 43 in a plain one. Off because the load makes a plain
-// one; turn it on after a change to how structure is drawn. See journal/editor-prosemirror.md.
+// one; turn it on after a change to how structure is drawn. See journal/decisions/editor-prosemirror.md.
 const word = !!process.env.WORD;
 /** The playground has a Word contract, and the load makes a plain one. */
 const doc = word ? "contract" : "bench";

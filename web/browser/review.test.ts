@@ -21,7 +21,7 @@ async function all<T>(items: AsyncIterable<T>): Promise<T[]> {
 
 async function picture({ page, troubles }: Person, name: string): Promise<void> {
   // SCREENSHOTS=FOLDER shows what a reviewer sees. Off because each picture waits 700 ms; turn it on after a change to the look. Its gain was
-  // not measured; see journal/reviewing-in-the-page.md.
+  // not measured; see journal/decisions/reviewing-in-the-page.md.
   if (!process.env.SCREENSHOTS) return;
   await page.waitForTimeout(700);
   const earlier = troubles.length;

@@ -20,7 +20,7 @@ func catchUp() *Scenario {
 	name := s.Flags.String("fault", "kill", "kill: it returns on its stale disk; wipe: on an empty one; cut or pause: it never stopped")
 	victim := s.Flags.String("victim", lab.Northmoor, "the `site` that is away")
 	// --retire times a return that needs a view change too: 0.7 to 1.5 s on one machine, like the others. Off because a short outage ends without
-	// one; turn it on to play a long one. See journal/logs-and-snapshots.md.
+	// one; turn it on to play a long one. See journal/decisions/logs-and-snapshots.md.
 	retire := s.Flags.Bool("retire", false, "have the other two retire it")
 	again := s.Flags.Int("again", 0, "so many more returns of each kind: on the stale disk or wiped, and with or without a reset in the first 2 s")
 	cold := s.Flags.Int("cold", 0, "documents of 2 KB that nobody edits")

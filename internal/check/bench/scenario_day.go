@@ -27,7 +27,7 @@ func day() *Scenario {
 	s.Flags.DurationVar(&w.longestWait, "longest-wait", 30*time.Second, "between an agent's reservation and its replace; the shortest is 1s")
 	s.Flags.DurationVar(&w.period, "period", time.Minute, "how often editors reconnect, and someone names a version and takes a redline")
 	// --merge-only lets release 0.1 run this load, and gains little else: p99 was 18 ms above the floor, against 19-20. Off because real agents
-	// use if_unchanged; turn it on to compare with 0.1. See journal/deciding-site.md.
+	// use if_unchanged; turn it on to compare with 0.1. See journal/decisions/deciding-site.md.
 	s.Flags.BoolVar(&w.mergeOnly, "merge-only", false, "no replace uses if_unchanged, which release 0.1 does not have")
 	fault := s.Flags.String("fault", "", "fail a site meanwhile: one of "+faultNames())
 	victim := s.Flags.String("victim", lab.KestrelBay, "the `site` that fails")

@@ -15,7 +15,7 @@ func firm() *Scenario {
 	scale := s.Flags.Float64("scale", 0.1, "the share of the whole load; 1 needs a load machine at each site")
 	rates := s.Flags.Float64Slice("rates", nil, "hold each of these edits a second in turn, by the clock, so that load machines stay in step")
 	// --until-dry checks the pool's end at scale: 14,999,969 of 15,000,000 were spent, and none over. Off because refusals would spoil the rates;
-	// turn it on after a change to the pool. See journal/scale.md.
+	// turn it on after a change to the pool. See journal/decisions/scale.md.
 	dry := s.Flags.Bool("until-dry", false, "go on until the pool is empty, and report as dry-pool does")
 	s.nodes = 4
 	s.play = func(ctx context.Context, r *run) error {

@@ -159,8 +159,8 @@ func TestAnAttemptThatNamesItsVersionUndoesNoLaterChange(t *testing.T) {
 	deliverFirstAttemptsLate(t, false, true)
 }
 
-func TestBugAnAttemptThatArrivesWithoutItsHangUpUndoesALaterChange(t *testing.T) {
-	known.Bug(t, "late-attempt-1", "undid a later change")
+func TestUnfixableAnAttemptThatArrivesWithoutItsHangUpUndoesALaterChange(t *testing.T) {
+	known.Limit(t, "late-attempt-1", "undid a later change")
 	deliverFirstAttemptsLate(t, false, false)
 }
 

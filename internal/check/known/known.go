@@ -1,4 +1,4 @@
-// Package known marks a test that shows an open bug as expected to fail. The README's known issues describe each such bug.
+// Package known marks a test that shows an open bug as expected to fail. docs/known-issues has a file for each such bug.
 //
 // A marked test still runs, in a process of its own, and must fail for its stated reason. To see the failure itself:
 //

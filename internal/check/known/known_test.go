@@ -8,20 +8,35 @@ import (
 	"testing"
 )
 
-var markName = regexp.MustCompile("`([a-z-]+-[0-9]+|K[0-9]+)`")
+var project = os.DirFS("../../..")
 
 func TestTheKnownIssuesAreThoseThatTestsShow(t *testing.T) {
-	wantDescribed(t, `known\.(?:Racy)?Bug\(\s*\w+, |knownBug\(\s*`, "README.md", "## Known issues")
+	described := map[string]bool{}
+	for _, issue := range readIssues(t) {
+		if issue.hasTest {
+			described[issue.name] = true
+		}
+	}
+	wantMarked(t, `known\.(?:Racy)?Bug\(\s*\w+, |knownBug\(\s*`, described, issuesDir)
 }
 
 func TestTheLimitsAreThoseThatTestsShow(t *testing.T) {
-	wantDescribed(t, `known\.(?:Racy)?Limit\(\s*\w+, `, "docs/limits.md", "## What no build can fix")
+	const page = "docs/limits.md"
+	content, err := fs.ReadFile(project, page)
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, section, _ := strings.Cut(string(content), "## What no build can fix")
+	described := map[string]bool{}
+	for _, found := range regexp.MustCompile("`([a-z-]+-[0-9]+|K[0-9]+)`").FindAllStringSubmatch(section, -1) {
+		described[found[1]] = true
+	}
+	wantMarked(t, `known\.(?:Racy)?Limit\(\s*\w+, `, described, page)
 }
 
-// wantDescribed demands that a page, from a heading on, has just the names that tests give to a mark.
-func wantDescribed(t *testing.T, call, page, heading string) {
-	mark := regexp.MustCompile(`(?:` + call + `)"([^"]+)"`)
-	project, marked := os.DirFS("../../.."), map[string]bool{}
+// wantMarked demands that the described names are just those that tests give to a mark.
+func wantMarked(t *testing.T, call string, described map[string]bool, where string) {
+	mark, marked := regexp.MustCompile(`(?:`+call+`)"([^"]+)"`), map[string]bool{}
 	err := fs.WalkDir(project, ".", func(path string, d fs.DirEntry, err error) error {
 		switch {
 		case err != nil:
@@ -40,20 +55,14 @@ func wantDescribed(t *testing.T, call, page, heading string) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	content, err := fs.ReadFile(project, page)
-	if err != nil {
-		t.Fatal(err)
-	}
-	_, section, _ := strings.Cut(string(content), heading)
-	described := map[string]bool{}
-	for _, found := range markName.FindAllStringSubmatch(section, -1) {
-		if described[found[1]] = true; !marked[found[1]] {
-			t.Errorf("no test shows %s, which %s describes", found[1], page)
+	for name := range described {
+		if !marked[name] {
+			t.Errorf("no test shows %s, which %s describes", name, where)
 		}
 	}
 	for name := range marked {
 		if !described[name] {
-			t.Errorf("%s does not describe %s under %q", page, name, heading)
+			t.Errorf("%s does not describe %s, which a test shows", where, name)
 		}
 	}
 }

@@ -1,5 +1,5 @@
 // Command runner runs the project's tests from one queue, longest first, each job on the cores that it declares.
-// "make test" and "make test-long" call it, from the module's root. See journal/test-queue.md.
+// "make test" and "make test-long" call it, from the module's root. See journal/decisions/test-queue.md.
 package main
 
 import (

@@ -18,7 +18,7 @@ var (
 	anyFingerprint     = change{"core/view/state.go", "seen == s.fingerprint() &&", "seen.Incarnation == s.Incarnation &&"}
 )
 
-// mutants begin with the weakenings of the protocol's model (journal/simulator.md).
+// mutants begin with the weakenings of the protocol's model (journal/decisions/simulator.md).
 var mutants = []mutant{
 	one("novote", "core/shardlog/votes.go", "committed.Join(v.reported)", "committed.Join(v.own).Join(v.reported)"),
 	one("nopromise", "core/view/rights.go", "case m.state.active():\n\t\treturn mesh.Everyone", "case true:\n\t\treturn mesh.Everyone"),

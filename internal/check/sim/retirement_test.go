@@ -109,7 +109,7 @@ func (s *stalls) means() (row string) {
 	return row
 }
 
-// TestRetirementDelays prints the tables of journal/recovery-without-an-operator.md, and checks that the standard delay stalls least.
+// TestRetirementDelays prints the tables of journal/decisions/recovery-without-an-operator.md, and checks that the standard delay stalls least.
 // If the first outage brings on the second, each double fault counts once. If they are independent,
 // a long first outage is more likely to meet a second, so each counts by that length.
 func TestRetirementDelays(t *testing.T) {

@@ -150,7 +150,7 @@ func TestBugWritesWaitForHistoryIfASiteReturnsWhileTheThirdIsAway(t *testing.T) 
 // A checkpoint is due by the log's bytes, however many entries those are, and a node has 64 such logs.
 func TestBugAStartReplaysMoreThanABusyCoreCanInTime(t *testing.T) {
 	known.Bug(t, "K31", "entries to replay")
-	const replayTime = 26 * time.Microsecond // for one entry, at best, in the starts of journal/late-returns.md
+	const replayTime = 26 * time.Microsecond // for one entry, at best, in the starts of journal/decisions/late-returns.md
 	b := newBulky(t, replica.Standard)
 	for range 5000 {
 		b.submit(b.sites[0].process, b.name, &pendingRequest{apart: true, request: b.typing(), then: func(replica.Answer) {}})

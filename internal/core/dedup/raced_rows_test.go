@@ -6,8 +6,8 @@ import (
 	"quillmesh.dev/quillmesh/internal/check/known"
 )
 
-func TestBugADearerCopyTakesTheIDFromARowThatWasShown(t *testing.T) {
-	known.Bug(t, "ledger-2", "the row has become")
+func TestUnfixableADearerCopyTakesTheIDFromARowThatWasShown(t *testing.T) {
+	known.Limit(t, "ledger-2", "the row has become")
 	var recent Recent
 	retry, first := &Record{Key: Key{"lease", "bot:1"}, Site: 1, Op: chargeOf(40)}, &Record{Key: Key{"lease", "bot:1"}, Op: chargeOf(150)}
 	recent.Add(retry)

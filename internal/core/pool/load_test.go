@@ -14,7 +14,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
-// -full gives the figures of journal/pool-steering.md. Off because small loads check the same rules sooner (by how much was not measured);
+// -full gives the figures of journal/decisions/pool-steering.md. Off because small loads check the same rules sooner (by how much was not measured);
 // turn it on after a change to steering.
 var fullSize = flag.Bool("full", false, "run the loads at full size")
 

@@ -70,8 +70,8 @@ func TestNothingExpiresEarlyAtANodeThatStartsAmidFastClocks(t *testing.T) {
 	}
 }
 
-func TestBugTwoWrongClocksOpenASecondDaysPool(t *testing.T) {
-	known.Bug(t, "clocks-2", "a second later")
+func TestUnfixableTwoWrongClocksOpenASecondDaysPool(t *testing.T) {
+	known.Limit(t, "clocks-2", "a second later")
 	g := NewGate(0, 24*time.Hour)
 	now, right := hearBoth(g, time.Second, year+time.Hour)
 	today := g.Today(now, right)

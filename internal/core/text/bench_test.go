@@ -15,7 +15,7 @@ import (
 
 var (
 	age = flag.Int("age", 3_600_000, "how many edits BenchmarkPeak applies")
-	// -hot measures the merge at Hot: 10.2 µs an edit in journal/text-speed.md. Off because it takes minutes and 8 GB; turn it on after a change
+	// -hot measures the merge at Hot: 10.2 µs an edit in journal/decisions/text-speed.md. Off because it takes minutes and 8 GB; turn it on after a change
 	// to the merge.
 	hot = flag.Bool("hot", false, "run BenchmarkHot, which takes minutes and 8 GB")
 )

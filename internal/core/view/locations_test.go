@@ -119,8 +119,8 @@ func TestAProposalOfTheLastReleaseMakesNoSecondCluster(t *testing.T) {
 }
 
 // The old A and B still work together, out of C's hearing. The new ones are the same in all that a process can read.
-func TestBugExactClonesOfTwoMachinesFormASecondCluster(t *testing.T) {
-	known.Bug(t, "disks-10", "a second cluster")
+func TestUnfixableExactClonesOfTwoMachinesFormASecondCluster(t *testing.T) {
+	known.Limit(t, "disks-10", "a second cluster")
 	k := founded(t)
 	oldA, oldB := k.sites[a], k.sites[b]
 	k.restart(a)

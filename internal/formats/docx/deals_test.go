@@ -18,7 +18,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/ooxml/story"
 )
 
-// -deals plays more, from the seed -first-deal on. It is low because each takes half a second. See journal/bugs/in-0.3/turn-cells-2.md.
+// -deals plays more, from the seed -first-deal on. It is low because each takes half a second. See journal/bugs/0.3.1/turn-cells-2.md.
 var deals, firstDeal = flag.Int("deals", 12, "how many random deals to play"), flag.Int("first-deal", 0, "the seed of the first")
 
 // A tally counts what a law allows, but what should be rare.

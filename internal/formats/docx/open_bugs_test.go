@@ -24,8 +24,8 @@ func TestBugATurnCannotShowTheirNewRowInATableThatWeMoved(t *testing.T) {
 }
 
 // LibreOffice keeps only the inner of two insertions, which this does without it.
-func TestBugRejectingOnlyOurMoveInLibreOfficeLeavesTheirInsertionTwice(t *testing.T) {
-	known.Bug(t, "turns-3", "rejecting ours and accepting theirs has")
+func TestUnfixableRejectingOnlyOurMoveInLibreOfficeLeavesTheirInsertionTwice(t *testing.T) {
+	known.Limit(t, "turns-3", "rejecting ours and accepting theirs has")
 	n := exchange(t, bodyFile(para(plain("Fees are due."))+laterClauses), bodyFile(para(plain("Fees are not due."))+laterClauses))
 	n.moveClause("Fees are due.\n")
 	parts := partsOf(t, n.sendLawfully())

@@ -22,7 +22,7 @@ import (
 )
 
 // -tools has other programs judge our Word files: pandoc agreed on all twelve real ones. Off because they must be installed; "make word" turns
-// it on, for a change to import or export. See journal/word-files.md.
+// it on, for a change to import or export. See journal/decisions/word-files.md.
 var tools = flag.Bool("tools", false, `judge by pandoc, python-docx and LibreOffice, as "make word" does`)
 
 // judge has the outside tools read files. A tool that cannot read the original says nothing of the exports.

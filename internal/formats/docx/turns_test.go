@@ -20,7 +20,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/ooxml/story"
 )
 
-// -turn-seeds plays more negotiations, as "make word" does. It is low because each takes up to a second. See journal/turns.md.
+// -turn-seeds plays more negotiations, as "make word" does. It is low because each takes up to a second. See journal/decisions/turns.md.
 var turnSeeds = flag.Int("turn-seeds", 2, "how many negotiations to play on each file")
 
 const ourFirm = "Our Firm LLP"

@@ -41,7 +41,7 @@ func (s *server) history(c *call) error {
 	read := q.read(c.doc)
 	query := past.HistoryQuery{
 		// suggestions adds what was proposed and never applied. Off because that did not change the text; turn it on to see all that an author tried.
-		// Not measured; journal/history-index.md is about the history.
+		// Not measured; journal/decisions/history-index.md is about the history.
 		Choice: c.choice(read), Author: q.Get("author"), Range: read.Range, Refusals: q.flag("suggestions"), Limit: q.pageSize(),
 		// runs is for a list that people read. Off because a program that traces an edit looks for its ID, and a run has only its last edit's.
 		Runs: q.flag("runs"), MarkNames: c.who.credential != nil,

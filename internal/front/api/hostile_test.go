@@ -20,7 +20,7 @@ import (
 //
 //	go test ./internal/front/api -run Hostile -hostile -v
 //
-// -hostile gives the figures of journal/api-hostile-readers.md. Off because it measures, and needs a quiet machine; turn it on after a change
+// -hostile gives the figures of journal/decisions/api-hostile-readers.md. Off because it measures, and needs a quiet machine; turn it on after a change
 // to what bounds a read.
 var hostile = flag.Bool("hostile", false, "measure what a hostile reader costs a node")
 

@@ -35,7 +35,7 @@ type readAnswer struct {
 // read takes the parameters that choose a version and a range.
 func (q *query) read(doc string) docs.Read {
 	// fresh rules out a text that lacks an acknowledged edit. Off because it waits for another site, and fails at one that is cut off; a client
-	// turns it on before acting on what others wrote. Its gain was not measured; see journal/staying-fresh.md.
+	// turns it on before acting on what others wrote. Its gain was not measured; see journal/decisions/staying-fresh.md.
 	read := docs.Read{Doc: doc, After: q.Get("after"), At: q.version("at"), Fresh: q.flag("fresh")}
 	if q.Has("from") || q.Has("to") {
 		from := min(q.number("from", 0, 0, math.MaxInt), maxOffset)

@@ -8,7 +8,7 @@ import (
 )
 
 // here lets a site that is cut off answer for a wall or a revocation by itself. Off because the client would then not go on to another site,
-// and the change may be on one disk; turn it on for a site that is waiting. See journal/settings.md.
+// and the change may be on one disk; turn it on for a site that is waiting. See journal/decisions/settings.md.
 var hereParameter = parameter{"here", "boolean", "answer 202, and not 503, if only this site has it"}
 
 // spreadAnswer says how far a wall or a revocation has got.

@@ -66,7 +66,7 @@ func (s *server) search(c *call) error {
 	read := q.read(c.doc)
 	query := clause.SearchQuery{
 		// case tells "Term" from "term". Off so that a search misses nothing; turn it on to find a defined term. Not measured;
-		// journal/search-in-place.md is about searching.
+		// journal/decisions/search-in-place.md is about searching.
 		Words: q.Get("q"), MatchCase: q.flag("case"),
 		Limit: q.number("limit", 10, 1, 1000), Context: q.number("context", usualContext, 0, maxContext),
 	}

@@ -31,7 +31,7 @@ var errNoRoomToStay = problem.New(problem.Overloaded, "this node has as many con
 func (s *server) watch(c *call) error {
 	q := c.query()
 	// cursors adds where other people are. Off because only a page draws them; the editor turns it on. Its gain was not measured; see
-	// journal/editor-speed.md.
+	// journal/decisions/editor-speed.md.
 	ofRange, withCursors := q.rangeWatch(), q.flag("cursors")
 	if q.err != nil {
 		return q.err

@@ -11,7 +11,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/node/memory"
 )
 
-// About what things take in memory, with their goroutines' stacks. journal/bugs/connections-1.md has the measurements.
+// About what things take in memory, with their goroutines' stacks. journal/bugs/0.2/connections-1.md has the measurements.
 const (
 	connBytes   = 32 << 10 // with one request at a time
 	tlsBytes    = 12 << 10

@@ -2,7 +2,7 @@
 //
 // TCP speeds up until a queue on the way overflows, and every edit then waits in that queue. A Window stops as soon as
 // the queue begins, which it learns from small probes that come back late. So about one round trip's bytes are in flight,
-// whatever the line's rate and however many senders share it. journal/paced-copies.md has the options and their figures.
+// whatever the line's rate and however many senders share it. journal/decisions/paced-copies.md has the options and their figures.
 package congestion
 
 import "time"

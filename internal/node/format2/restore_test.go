@@ -32,7 +32,7 @@ import (
 var (
 	oldBinary = flag.String("old", "", "the program of version 0.1, for the tests that run it")
 	// -keep-sample makes new backups of 0.1 to test against. Off because it overwrites testdata; turn it on when the sample must cover more. Not
-	// measured; see journal/backups.md.
+	// measured; see journal/decisions/backups.md.
 	keepSample = flag.Bool("keep-sample", false, "replace testdata with new backups by -old")
 )
 

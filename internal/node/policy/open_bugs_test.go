@@ -12,8 +12,8 @@ import (
 	"quillmesh.dev/quillmesh/internal/node/memory"
 )
 
-func TestBugALateRevocationThatNamesNoVersionEndsANewCredential(t *testing.T) {
-	known.Bug(t, "late-revocation-1", "new credential is revoked")
+func TestUnfixableALateRevocationThatNamesNoVersionEndsANewCredential(t *testing.T) {
+	known.Limit(t, "late-revocation-1", "new credential is revoked")
 	run(t, three, func(n *network) {
 		n.mustRevoke("a1", "ann")
 		issued := time.Now()

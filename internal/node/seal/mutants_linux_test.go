@@ -9,7 +9,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/check/mutation"
 )
 
-// -mutants is off because it builds the package once for each rule. "make mutants" turns it on: see journal/seal.md.
+// -mutants is off because it builds the package once for each rule. "make mutants" turns it on: see journal/decisions/seal.md.
 var runMutants = flag.Bool("mutants", false, "take out each rule, and want a test to fail")
 
 func TestMutants(t *testing.T) {

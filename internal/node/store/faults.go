@@ -24,7 +24,7 @@ import (
 //
 // An empty or missing file means a sound disk.
 // The tag lets a check break a real process's disk. It is off so that no file can do that to a released program; turn it on for verify's disk
-// faults, as "make soak" does. Its gain was not measured; see journal/disk.md.
+// faults, as "make soak" does. Its gain was not measured; see journal/decisions/disk.md.
 func withFaults(fs vfs.FS) vfs.FS {
 	control := os.Getenv("QUILLMESH_DISK_FAULTS")
 	if control == "" {

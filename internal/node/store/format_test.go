@@ -21,7 +21,7 @@ import (
 )
 
 // -keep-sample keeps disks for later builds to be tested against. Off because it writes to testdata; turn it on for a release that closes a format.
-// Not measured; see journal/formats-that-grow.md.
+// Not measured; see journal/decisions/formats-that-grow.md.
 var (
 	keepSample  = flag.String("keep-sample", "", "keep disks in this new folder of testdata, such as format-12")
 	sampleBuild = flag.String("sample-build", "", "the released program that writes those disks")

@@ -7,7 +7,7 @@ import "github.com/cockroachdb/pebble/v2/vfs"
 // withSyncs removes the syncs of files. Such a build survives a killed process but not a
 // power loss, and exists to prove that a test of power loss can fail.
 // The check then reported 4,681 lost edits in one run. The tag is off because it breaks promise 1; turn it on only to try such a check. What
-// it gains in speed was not measured. See journal/release-check.md.
+// it gains in speed was not measured. See journal/measurements/release-check.md.
 func withSyncs(fs vfs.FS) vfs.FS { return unsyncedFS{fs} }
 
 type unsyncedFS struct{ vfs.FS }

@@ -31,7 +31,7 @@ export interface ReadOptions {
   to?: number;
   at?: string;
   // Rules out a text that lacks an acknowledged edit. Off because it waits for another site, and fails at one that is cut off; turn it on before
-  // acting on what others wrote. Its gain was not measured; see journal/staying-fresh.md.
+  // acting on what others wrote. Its gain was not measured; see journal/decisions/staying-fresh.md.
   fresh?: boolean;
   /** Versions that the text must include. By default, those of this client's edits. */
   after?: string[];

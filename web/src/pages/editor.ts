@@ -234,7 +234,7 @@ class EditorPage implements Host {
     editor.addButton("Outline", () => this.outline.dom.classList.toggle("asked"), false).classList.add("outline-switch");
     editor.addButton("Find", () => this.find.open());
     // Shows who wrote what. Off because it slows a keystroke's p99 in a busy clause (39 to 57 ms in one run, not at all in another); turn it on to
-    // review. See journal/editor-prosemirror.md.
+    // review. See journal/decisions/editor-prosemirror.md.
     editor.addButton("Authors", flipAuthors, false);
     this.review.start();
     editor.addPanel("Versions", versions.dom, () => versions.refresh());

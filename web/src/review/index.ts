@@ -39,7 +39,7 @@ export class ReviewTools {
   private suggesting: Suggesting;
   private commenting: Commenting;
   // Suggesting keeps a person's typing out of the agreed text. Off because an editor's typing is meant to count; turn it on when someone else
-  // decides. Its gain was not measured; see journal/reviewing-in-the-page.md.
+  // decides. Its gain was not measured; see journal/decisions/reviewing-in-the-page.md.
   private modeButton = h("button", { class: "tab mode", title: "Your typing becomes suggestions (Ctrl-Shift-E)" }, "Suggest");
   /** The margin opens by itself for the first thing that it has to show, unless the person has closed it. */
   private marginClosed = false;

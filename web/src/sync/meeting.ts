@@ -1,6 +1,6 @@
 // Typing that waits to be sent is carried over others' edits, and so goes out on a version that its author had not seen.
 // Where such an edit touches it, a rival goes ahead of it: an edit of the same place, on the version before. The cluster
-// then lists the conflict by its own rule. See journal/bugs/in-0.3/page-8.md.
+// then lists the conflict by its own rule. See journal/bugs/0.3.1/page-8.md.
 
 import type { Edit, Patch } from "../client/protocol";
 import { joinRanges, lastIndex, type Range, touches } from "../view/positions";

@@ -9,7 +9,7 @@ package listing
 import "fmt"
 
 // Rules are the protocol's, unless a field takes one out. Each gives a wrong answer; only the test that wants that counterexample turns one on.
-// Not measured; see journal/partial-snapshots.md.
+// Not measured; see journal/decisions/partial-snapshots.md.
 type Rules struct {
 	ApplyUnknown    bool // an entry, as if its document were new
 	AnswerUnknown   bool // that there is no such document

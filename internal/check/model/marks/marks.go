@@ -1,4 +1,4 @@
-// Package marks is a model of conflicts as marks on the gaps between characters, which is how package text finds them. See journal/conflict-marks.md.
+// Package marks is a model of conflicts as marks on the gaps between characters, which is how package text finds them. See journal/decisions/conflict-marks.md.
 //
 // A patch's span is the gaps between its two neighbours in its base. Two patches are rivals if neither's base has the other, and their spans share a gap.
 // If they have one author, both must replace a same character. The oracle (oracle.go) compares every pair. A site compares few, by these rules:

@@ -12,7 +12,7 @@ type Rules struct {
 	Edits int8 // the bound
 
 	// Each of these shows that a rule is needed. They are off because each loses an edit; only the test that wants that counterexample turns one
-	// on. Not measured; see journal/chunks.md.
+	// on. Not measured; see journal/decisions/chunks.md.
 	InstallWithoutTexts bool // even if the third site may lack them
 	TrimWithoutTexts    bool // whatever the other sites may need
 	ReportWithoutTexts  bool // that entries are recoverable

@@ -13,7 +13,7 @@ import (
 )
 
 // -plant shows that the check can fail. Off because it builds a program for each bug; turn it on after a change to the check. Its gain was not
-// measured; see journal/true-spend.md.
+// measured; see journal/decisions/true-spend.md.
 var plant = flag.Bool("plant", false, "build programs with planted bugs, and check each: a few minutes")
 
 func finds(v Verdict, rule string) bool {

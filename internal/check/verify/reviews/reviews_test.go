@@ -15,7 +15,7 @@ import (
 )
 
 // -plant shows that the check can fail: it caught all nine planted bugs. Off because it builds a program for each; turn it on after a change
-// to the check. See journal/review-check.md.
+// to the check. See journal/measurements/review-check.md.
 var plant = flag.Bool("plant", false, "build programs with planted bugs, and check each: a few minutes")
 
 func recordOf(t *testing.T, binary string, check Check) *Record {

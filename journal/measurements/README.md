@@ -1,0 +1,50 @@
+# Measurements and checks
+
+Each is a record of one build. The fixes that it led to stand, but its figures are that build's alone. Today's figures are in [performance](../../docs/performance.md).
+
+## The text
+
+- [Starts at any age, and refills](starts-and-refills.md): the new engine measured after 3,600,000 and 36,000,000 edits and with a 5 GB shard, six causes of wasted memory, and the targets that are still missed.
+
+## Disks, links and nodes
+
+- [The tail on separate machines, and Firm](tail-and-firm.md): Peak against a bare relay, Firm after the rebuild, what limits one document, and what would break first at 100 and 1,000 nodes.
+
+## Speed
+
+- [The baseline](baseline.md) and [the scenarios' first runs](bench-first-runs.md): where the figures started.
+- [Figures after the path was shortened](figures-after-one-trip.md): Peak, Day, Hot, overload and a return, beside 0.2.
+  **Partly replaced:** the gap between pushes, which [the work on Peak](../decisions/speed-peak.md) took out.
+- [The figures after the rebuild](figures-after-the-rebuild.md): the first whole run of `make performance`, where each table comes from, and the runs that failed.
+- [Which speed-ups still pay](speed-hacks.md): five hand-made parts, each switched off and measured. Only the shared writer for watchers could go.
+- [Taking the figures again](figures.md): what neighbours and short windows had hidden, and two collapses at Hot.
+- [Hot and overload after the rebuild](hot-and-overload.md): the targets that are missed, what images cost, and a 413 that should have been a 503.
+
+## How we know
+
+- [What the fixes cost](cost-of-the-fixes.md): Peak and a return, before and after.
+- [The check of the fixes](check-of-the-fixes.md): every run of an independent check under faults, and what it found.
+- [The check of the page](check-of-the-page.md): an independent check of the editor, of changes in notes, and of restores, spend and memory.
+- [The check of settings and exports](check-of-settings-and-exports.md): 96 faults, 77,493 requests, and marked words in every export.
+- [The rebuild](rebuild.md): sizes before and after, an independent reader, the release's seeds again, and what is still wrong.
+- [The simulator before 0.2](simulator-at-0.2.md): every kind of seed on one build, and the five faults that they showed.
+- [A model of freshness](fresh-model.md): an independent check of probes, echoes and seconding, and the loss that it found.
+- [Separate machines](separate-machines.md): real partitions, power loss and a destroyed site.
+- [The check of release 0.1](release-check.md): hours of faults on the final code, with very large edits and drains, and again on separate machines.
+- [A site loses power for 30 minutes](long-outage.md): under Day the contract returned in 18.6 s and the p99 did not hold; promise 2 at Peak, and a text that was loaded for ever.
+- [Promise 2, timed on the fixed code](timed-returns.md): returns after a wipe, a long absence and a reset; the 3 s are often missed.
+- [The review](review.md): the contract sentence by sentence, and attacks on a secure cluster.
+- [A new user's trial](new-user-trial.md): the tour and the three guides word for word, and a zip that lost more than it said.
+- [Fault tests that changed after 0.1](changed-fault-tests.md): an independent reading of each, the eight that had become weaker, and tokens that an override counted twice.
+- [The late answers of the release's seeds, traced](late-answers.md): a busy node that blamed its client, a text loaded after its handoff, and what is only a machine with no idle core.
+- [The check of the rebuild](check-of-the-rebuild.md): an independent check on one machine and on several, with restores and idle documents, and the override that never ended.
+- [Reviewing under faults](review-check.md): a rewrite that was never decided, a handoff that forgot its decisions, and 400 agents who stopped a cluster.
+- [The check of release 0.2](check-of-0.2.md): the contract sentence by sentence, faults on one machine and on several, a stop that hung, and what is still open.
+- [The check of the seal](check-of-the-seal.md): old copies, copied seals, restarts and cuts under load, beside the last release, with five fixes.
+- [The check of sheets](check-of-sheets.md): upgrades from 0.2, random work under faults, bad slices and the page, with five finds.
+- [The check of marks and history](check-of-marks-and-history.md): 14,201 lists of conflicts against an oracle, under faults, purging and upgrades, with six finds.
+- [Tests that changed with sheets](changed-tests-of-sheets.md): an independent reading, with two regressions mended and three marked as open.
+- [Tests that were eased in 0.3](changed-tests-of-0.3.md): an independent reading, what was put back, and the tests that could skip.
+- [The second security review](security-review-2.md): sign-on, the gateway, Word files and reviewing, and requests of a hundred bytes that took gigabytes.
+
+- [The tail, stage by stage](stages-of-the-tail.md): where an edit waits at Peak, on the build of [the work that was held back](../decisions/held-back.md).
