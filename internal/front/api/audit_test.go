@@ -106,7 +106,7 @@ func TestWhatTheAuditLogIsTold(t *testing.T) {
 func TestEveryActOfAnAdministratorIsAudited(t *testing.T) {
 	s := newServer(t.Context(), newFakeNode(), Options{})
 	for _, route := range s.routes() {
-		acts := slices.Equal(route.needs.roles, administrators) && !strings.HasPrefix(route.pattern, "GET ")
+		acts := slices.Equal(route.needs.Roles, administrators) && !strings.HasPrefix(route.pattern, "GET ")
 		if acts && route.audit == unaudited {
 			t.Errorf("%s is not audited", route.pattern)
 		}

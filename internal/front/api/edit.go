@@ -115,7 +115,7 @@ func (who caller) newEdit(doc string, t editTerms) (docs.Edit, error) {
 	if err := checkTokens("tokens", t.Tokens, 0); err != nil {
 		return docs.Edit{}, err
 	}
-	if err := who.checkMode(t); err != nil {
+	if err := who.checkMode(doc, t); err != nil {
 		return docs.Edit{}, err
 	}
 	author, err := who.author(t)

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"hash/maphash"
 	"net/http"
-	"slices"
 	"strings"
 	"time"
 
@@ -17,58 +16,6 @@ import (
 	"quillmesh.dev/quillmesh/internal/ops/tokens"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
-
-// right is what a route needs of its caller. A route about a document also needs that in scope.
-type right struct {
-	roles       []auth.Role
-	anyone      bool // it has no roles, and is open to all
-	everyDoc    bool // the answer names or affects documents beyond any narrower scope
-	ownScope    bool // a share is not enough
-	early       bool // needed to mend a node that cannot read the revocations yet
-	risky       bool // and unless the list is current, only for a credential that is newer than it
-	shutsOut    bool // it only takes rights away, so even a node that is cut off does it
-	tokenURLs   bool // the credential may come in the URL
-	changesText bool // so it is not for a credential that may only suggest
-}
-
-var (
-	administrators = []auth.Role{auth.Administrator}
-
-	toNothing    = right{anyone: true}
-	toRead       = right{roles: auth.Roles}
-	toWatch      = right{roles: auth.Roles, tokenURLs: true}
-	toObserve    = right{roles: auth.Roles, early: true}
-	toReadAll    = right{roles: auth.Roles, everyDoc: true}
-	toEdit       = right{roles: []auth.Role{auth.Editor, auth.Agent, auth.Administrator}}
-	toCreate     = right{roles: []auth.Role{auth.Editor, auth.Administrator}}
-	toImport     = right{roles: toCreate.roles, changesText: true}
-	toShare      = right{roles: []auth.Role{auth.Editor, auth.Administrator}, ownScope: true, changesText: true} // A share lets someone else change it.
-	toDecide     = right{roles: []auth.Role{auth.Editor, auth.Administrator}, changesText: true}
-	toReject     = right{roles: toDecide.roles} // Who may only suggest may reject only their own.
-	toReserve    = right{roles: []auth.Role{auth.Agent, auth.Administrator}}
-	toSetBudget  = right{roles: administrators}
-	toRestore    = right{roles: administrators}
-	toErase      = right{roles: administrators}
-	toAdminister = right{roles: administrators, everyDoc: true}
-	toShutOut    = right{roles: administrators, everyDoc: true, shutsOut: true}
-	toUnshare    = right{roles: toShare.roles, ownScope: true, changesText: true, shutsOut: true}
-	toSignOut    = right{roles: auth.Roles, shutsOut: true}
-	toRepair     = right{roles: administrators, everyDoc: true, early: true, risky: true}
-)
-
-func (r right) open() bool { return r.roles == nil }
-
-func (r right) onlyReads() bool { return slices.Contains(r.roles, auth.Reader) }
-
-// shutsOthersOut leaves out signing out, which needs no right that could have ended.
-func (r right) shutsOthersOut() bool { return r.shutsOut && !r.onlyReads() }
-
-// changes reports whether a request with this right and method may change something, and so needs a current list of revocations.
-// What a reader may do changes nothing, and a repair must work without such a list.
-func (r right) changes(method string) bool {
-	reads := method == http.MethodGet || method == http.MethodHead || r.onlyReads()
-	return !reads && !r.open() && !r.early && !r.shutsOut
-}
 
 // newFor is how long a credential shows that its holder has just had the signing key.
 const newFor = 15 * time.Minute
@@ -154,52 +101,42 @@ func (s *server) validCredential(r *http.Request) *auth.Credential {
 	return credential
 }
 
-func (who caller) permit(needs right, doc string) error {
-	switch c := who.credential; {
-	case c == nil:
-	case !slices.Contains(needs.roles, c.Role):
-		return problem.New(problem.Forbidden, "%s has the role %s, and this needs one of %v: ask an administrator", c.Name, c.Role, needs.roles)
-	case needs.changesText && c.SuggestOnly:
-		return problem.New(problem.Forbidden, "this credential may only suggest: ask an editor to do this")
-	case needs.everyDoc && !c.CoversAll() && !(needs.onlyReads() && slices.Contains(c.Reads, "*")):
-		return problem.New(problem.Forbidden, `this needs a credential for every document ("*"): ask an administrator`)
-	case needs.everyDoc && len(who.walledOff()) > 0:
-		return problem.New(problem.Forbidden, "this is about every document, and a wall keeps %s out of some: ask someone else", c.Name)
-	case doc != "" && !who.reaches(needs, doc):
-		return &documentDenied{doc}
-	}
-	return nil
-}
-
-// reaches is the one place that weighs walls, scopes and shares. A wall beats all else, and a share gives no administrator's right.
-func (who caller) reaches(needs right, doc string) bool {
-	c, reads := who.credential, needs.onlyReads()
-	switch {
-	case who.walledOff().Cover(doc):
-		return false
-	case c.Covers(doc), reads && auth.Scopes(c.Reads).Cover(doc):
-		return true
-	case needs.ownScope, slices.Equal(needs.roles, administrators):
-		return false
-	}
-	shared := who.access.SharedAs(&c.Grant, doc)
-	return shared == auth.Editor || shared == auth.Reader && reads
-}
-
-// scopes cover every document that the caller sees, and also those of them that are walled off.
-func (who caller) scopes() auth.Scopes {
-	c := who.credential
-	if c == nil {
-		return auth.Scopes{"*"}
-	}
-	return slices.Concat(c.Docs, c.Reads, who.access.Shared(&c.Grant))
-}
-
-func (who caller) walledOff() auth.Scopes {
+// decide allows everything without security.
+func (who caller) decide(needs right, doc string) access.Verdict {
 	if who.credential == nil {
-		return nil
+		return access.Allowed
 	}
-	return who.access.WalledOff(&who.credential.Grant)
+	return who.access.Decide(&who.credential.Grant, needs.Need, doc)
+}
+
+// permit puts a refusal into words.
+func (who caller) permit(needs right, doc string) error {
+	switch c := who.credential; who.decide(needs, doc) {
+	case access.Allowed:
+		return nil
+	case access.WrongRole:
+		return problem.New(problem.Forbidden, "%s has the role %s, and this needs one of %v: ask an administrator", c.Name, c.Role, needs.Roles)
+	case access.OnlySuggests:
+		return problem.New(problem.Forbidden, "this credential may only suggest: ask an editor to do this")
+	case access.NotEveryDoc:
+		return problem.New(problem.Forbidden, `this needs a credential for every document ("*"): ask an administrator`)
+	case access.WalledFromSome:
+		return problem.New(problem.Forbidden, "this is about every document, and a wall keeps %s out of some: ask someone else", c.Name)
+	}
+	return &documentDenied{doc}
+}
+
+// onlySuggests reports whether the caller may propose changes to a document, but make none.
+func (who caller) onlySuggests(doc string) bool {
+	return who.decide(toChangeText, doc) == access.OnlySuggests
+}
+
+// readable gives the documents that the caller sees.
+func (who caller) readable() access.Reach {
+	if who.credential == nil {
+		return access.Everything
+	}
+	return who.access.Readable(&who.credential.Grant)
 }
 
 // documentDenied is a refusal that tells the audit log its document.

@@ -129,7 +129,7 @@ type listedHold struct {
 // holds shows an administrator every hold in its scope, and anyone else only their own.
 func (s *server) holds(c *call) error {
 	q := c.query()
-	query := tokens.HoldQuery{Docs: c.who.scopes(), Except: c.who.walledOff(), Holder: q.Get("holder"), After: q.Get("after"), Limit: q.pageSize()}
+	query := tokens.HoldQuery{Reach: c.who.readable(), Holder: q.Get("holder"), After: q.Get("after"), Limit: q.pageSize()}
 	if q.err != nil {
 		return q.err
 	}

@@ -80,7 +80,7 @@ func (s *server) summariesInTurn(c *call, after string, limit int) (summaries []
 
 // visibleDocs gives, in order, up to limit of the caller's documents that sort beyond after.
 func (c *call) visibleDocs(after string, limit int) (names []string, more bool, err error) {
-	for _, prefix := range c.who.prefixes() {
+	for _, prefix := range c.who.readable().Prefixes() {
 		if prefix < after && !strings.HasPrefix(after, prefix) {
 			continue // An earlier page had all of these.
 		}
@@ -97,21 +97,6 @@ func (c *call) visibleDocs(after string, limit int) (names []string, more bool, 
 		}
 	}
 	return names, false, nil
-}
-
-// prefixes begin the names of all the caller's documents. They are sorted, and none begins another.
-func (who caller) prefixes() []string {
-	var all, distinct []string
-	for _, scope := range who.scopes() {
-		all = append(all, strings.TrimSuffix(scope, "*"))
-	}
-	slices.Sort(all)
-	for _, prefix := range all {
-		if len(distinct) == 0 || !strings.HasPrefix(prefix, distinct[len(distinct)-1]) {
-			distinct = append(distinct, prefix)
-		}
-	}
-	return distinct
 }
 
 const usualPage = docs.UsualPage

@@ -25,14 +25,14 @@ var modes = map[string]review.Mode{"": review.Merge, "merge": review.Merge, "sug
 // mode is for terms that newEdit has checked.
 func (t editTerms) mode() review.Mode { return modes[t.Mode] }
 
-func (who caller) checkMode(t editTerms) error {
+func (who caller) checkMode(doc string, t editTerms) error {
 	mode, known := modes[t.Mode]
 	switch {
 	case !known:
 		return problem.New(problem.BadRequest, "mode must be merge, suggest or if_unchanged")
 	case len(t.Reason) > maxReason:
 		return errLongReason
-	case who.credential != nil && who.credential.SuggestOnly && mode != review.Suggest:
+	case mode != review.Suggest && who.onlySuggests(doc):
 		return problem.New(problem.Forbidden, `this credential may only suggest: send "mode": "suggest"`)
 	}
 	return nil
@@ -221,7 +221,7 @@ func (s *server) decide(verdict review.Act) func(*call) error {
 		if err != nil {
 			return err
 		}
-		onlyOwn := c.who.credential != nil && c.who.credential.SuggestOnly
+		onlyOwn := c.who.onlySuggests(c.doc)
 		decided, err := reviews.DecideOp.Do(&c.req, reviews.Decision{Doc: c.doc, Suggestion: id, Verdict: verdict, Reviewer: reviewer, Reason: rejection.Reason, OnlyOwn: onlyOwn, MarkNames: c.who.credential != nil})
 		if err != nil {
 			return err

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"quillmesh.dev/quillmesh/internal/identity/access"
 	"quillmesh.dev/quillmesh/internal/ops/tokens"
 )
 
@@ -130,7 +131,7 @@ func (g *Gateway) KeepSweeping() {
 func (g *Gateway) sweep(ctx context.Context) (whole bool) {
 	var reports errgroup.Group
 	reports.SetLimit(reportsAtOnce)
-	query, whole := tokens.HoldQuery{Docs: []string{"*"}, Limit: holdsPerPage}, true
+	query, whole := tokens.HoldQuery{Reach: access.Everything, Limit: holdsPerPage}, true
 	for {
 		page, err := g.pool.Holds(ctx, query)
 		if whole = whole && err == nil && !page.Stale; err != nil {

@@ -36,26 +36,13 @@ func CallerIn(ctx context.Context) *Caller {
 	return c
 }
 
-// Bars reports whether a wall, or the lack of a share, keeps a caller from changing a document.
-// For "", which stands for them all, any wall does. Walls that are only proposed do not count.
-func (t *Table) Bars(c *Caller, doc string) bool {
-	g := auth.Grant{Name: c.Name, Docs: c.Docs, Groups: c.Groups}
-	t.mu.RLock()
-	defer t.mu.RUnlock()
-	walled := t.walledOff(&g)
-	if doc == "" {
-		return len(walled) > 0
-	}
-	return walled.Cover(doc) || !g.Covers(doc) && t.sharedAs(&g, doc) != auth.Editor
-}
-
 // LiftedWalls gives the IDs of the walls that would bar a caller from a document, as for Bars, had they not been lifted.
 func (t *Table) LiftedWalls(c *Caller, doc string) (ids []string) {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	for _, s := range Subjects([]string{c.Name}, c.Groups) {
 		for _, wall := range t.lifted[s] {
-			if doc == "" || auth.Scopes(wall.Docs).Cover(doc) {
+			if wall.Reach().Meets(doc) {
 				ids = append(ids, wall.ID)
 			}
 		}

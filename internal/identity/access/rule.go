@@ -1,4 +1,4 @@
-// Package access holds the ethical walls and the shares, and says what they mean for one person and one document.
+// Package access holds the ethical walls and the shares, and decides every right: see Table.Decide.
 //
 // A rule never changes. It is made once, and may be lifted once, for good. Both are records in a set that only grows,
 // so nodes that have heard the same records agree, in whatever order they came and whatever their clocks say.

@@ -96,16 +96,20 @@ func (t *Table) indexWall(wall Change) {
 }
 
 // WalledOff returns the documents' names, and the prefixes, that a credential is kept out of.
-func (t *Table) WalledOff(g *auth.Grant) auth.Scopes {
+func (t *Table) WalledOff(g *auth.Grant) Scopes {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
+	return t.enforcedWalls(g)
+}
+
+func (t *Table) enforcedWalls(g *auth.Grant) Scopes {
 	if t.proposed == nil {
 		return t.walledOff(g)
 	}
 	return append(t.walledOff(g), t.proposed.walledOff(g)...)
 }
 
-func (t *Table) walledOff(g *auth.Grant) (scopes auth.Scopes) {
+func (t *Table) walledOff(g *auth.Grant) (scopes Scopes) {
 	if len(t.walls) == 0 {
 		return nil
 	}
@@ -137,10 +141,8 @@ func (t *Table) proposesToEnd(share Rule) bool {
 	return t.proposed != nil && slices.ContainsFunc(t.proposed.rules[share.Doc], func(c Change) bool { return c.Equal(share) })
 }
 
-// Shared returns the documents that are shared with a credential. It takes no account of walls.
-func (t *Table) Shared(g *auth.Grant) (docs []string) {
-	t.mu.RLock()
-	defer t.mu.RUnlock()
+// shared returns the documents that are shared with a credential. It takes no account of walls.
+func (t *Table) shared(g *auth.Grant) (docs []string) {
 	for doc := range t.rules {
 		if doc != "" && t.sharedAs(g, doc) != "" {
 			docs = append(docs, doc)

@@ -30,7 +30,7 @@ func TestOrderAndClocksDecideNothing(t *testing.T) {
 			}
 			walls, _ := table.List("", "", 10)
 			shown[site] = fmt.Sprint(walls)
-			if !slices.Equal(table.WalledOff(ann), auth.Scopes{"lease"}) || table.SharedAs(ann, "will") != auth.Reader || len(walls) != 1 {
+			if !slices.Equal(table.WalledOff(ann), Scopes{"lease"}) || table.SharedAs(ann, "will") != auth.Reader || len(walls) != 1 {
 				t.Fatalf("seed %d: walled off from %v, and shared as %q", seed, table.WalledOff(ann), table.SharedAs(ann, "will"))
 			}
 		}

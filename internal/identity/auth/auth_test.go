@@ -32,12 +32,7 @@ func issue(a *Authority, g Grant, life time.Duration) string {
 	return must(token, err)
 }
 
-func TestScopesAndIDs(t *testing.T) {
-	for doc, want := range map[string]bool{"contract": true, "contract2": false, "merger-": true, "merger-7": true, "merger": false, "": false} {
-		if alice.Covers(doc) != want {
-			t.Errorf("Covers(%q) is not %v", doc, want)
-		}
-	}
+func TestWhoOwnsAnID(t *testing.T) {
 	for id, want := range map[string]bool{"alice:1": true, "alice/tab:1": true, "alice": false, "alice2:1": false, "bob:alice:1": false} {
 		if alice.Owns(id) != want {
 			t.Errorf("Owns(%q) is not %v", id, want)

@@ -136,23 +136,6 @@ func (g *Grant) Signature() string {
 	return g.RealName + " (" + g.Name + ")"
 }
 
-// Scopes are documents' names, and prefixes that end in "*".
-type Scopes []string
-
-// Cover reports whether a document is in scope.
-func (s Scopes) Cover(doc string) bool {
-	return slices.ContainsFunc(s, func(scope string) bool {
-		prefix, open := strings.CutSuffix(scope, "*")
-		return doc == scope || open && strings.HasPrefix(doc, prefix)
-	})
-}
-
-// Covers reports whether the holder has its role over a document. Walls and shares are not counted.
-func (g *Grant) Covers(doc string) bool { return Scopes(g.Docs).Cover(doc) }
-
-// CoversAll reports whether every document is in scope.
-func (g *Grant) CoversAll() bool { return slices.Contains(g.Docs, "*") }
-
 // Owns reports whether the ID of an edit, reservation or cursor begins with the name and then ':' or '/'.
 func (g *Grant) Owns(id string) bool { return g.Name != "" && OwnerOf(id) == g.Name }
 

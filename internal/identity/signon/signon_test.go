@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/identity/access"
 	"quillmesh.dev/quillmesh/internal/identity/auth"
 )
 
@@ -17,10 +18,10 @@ var firm = Config{Issuer: "https://id.example", ClientID: "quillmesh", Groups: [
 
 func TestEachGroupsRoleKeepsToItsDocuments(t *testing.T) {
 	both := firm.grantFor([]string{"staff", "tax", "chess"})
-	if both.Role != auth.Editor || both.Covers("lease") || !both.Covers("tax-1") || !slices.Equal(both.Reads, []string{"*"}) || len(both.Groups) != 3 {
+	if both.Role != auth.Editor || access.Scopes(both.Docs).Cover("lease") || !access.Scopes(both.Docs).Cover("tax-1") || !slices.Equal(both.Reads, []string{"*"}) || len(both.Groups) != 3 {
 		t.Errorf("staff and tax: %+v", both)
 	}
-	if guest := firm.grantFor([]string{"guests"}); guest.Role != auth.Editor || guest.Covers("lease") {
+	if guest := firm.grantFor([]string{"guests"}); guest.Role != auth.Editor || access.Scopes(guest.Docs).Cover("lease") {
 		t.Errorf("a guest: %+v", guest)
 	}
 	if stranger := firm.grantFor([]string{"chess"}); stranger.Role != "" {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -38,7 +39,7 @@ func TestEachNodeGetsWhatItNeedsAndNoMore(t *testing.T) {
 	for _, n := range c.Nodes {
 		home := NodeDir(dir, n)
 		keys := must(auth.LoadKeys(home, n.String()))
-		if who := must(keys.Verifier.Verify(admin)); who.Role != auth.Administrator || !who.CoversAll() {
+		if who := must(keys.Verifier.Verify(admin)); who.Role != auth.Administrator || !slices.Contains(who.Docs, "*") {
 			t.Errorf("the first credential is %+v", who.Grant)
 		}
 		if err := keys.Clients.Certificates[0].Leaf.VerifyHostname(n.Site + ".example"); err != nil {

@@ -87,7 +87,7 @@ type bar struct {
 	digest     digest
 	revocation *auth.Revocation // or nil
 	wall       string
-	docs       auth.Scopes
+	docs       access.Reach
 	restore    string
 	shutsOut   []holder
 }
@@ -103,7 +103,7 @@ func (r record) bar() (*bar, []holder) {
 		return &bar{digest: r.digest, revocation: r.revocation}, holders(r.revocation.ID, []string{r.revocation.Name}, nil)
 	}
 	wall := r.change()
-	return &bar{digest: r.digest, wall: wall.ID, docs: wall.Docs}, holders("", wall.Names, wall.Groups)
+	return &bar{digest: r.digest, wall: wall.ID, docs: wall.Reach()}, holders("", wall.Names, wall.Groups)
 }
 
 // ends reports whether the bar ends the right to an act by one of its holders. A caller may shut out itself.
@@ -116,7 +116,7 @@ func (b *bar) ends(a *act) bool {
 	case b.revocation != nil:
 		return b.revocation.ID != "" || !a.Issued.After(b.revocation.At)
 	}
-	return (a.doc == "" || b.docs.Cover(a.doc)) && !slices.Contains(a.Lifted, b.wall)
+	return b.docs.Meets(a.doc) && !slices.Contains(a.Lifted, b.wall)
 }
 
 // cutoffs finds the void records. They depend only on the set of records, and not on their order.

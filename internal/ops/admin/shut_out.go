@@ -7,7 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"quillmesh.dev/quillmesh/internal/core/service"
-	"quillmesh.dev/quillmesh/internal/identity/auth"
+	"quillmesh.dev/quillmesh/internal/identity/access"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/node/directory"
@@ -43,14 +43,11 @@ func (o *Ops) finishShuttingOut(ctx context.Context, r policy.Request, outcome p
 }
 
 // docsOf gives the documents to which a request ends a right.
-func docsOf(r policy.Request) auth.Scopes {
-	switch {
-	case r.Change == nil:
-		return auth.Scopes{"*"}
-	case r.Change.Doc != "":
-		return auth.Scopes{r.Change.Doc}
+func docsOf(r policy.Request) access.Reach {
+	if r.Change == nil {
+		return access.Everything
 	}
-	return r.Change.Docs
+	return r.Change.Reach()
 }
 
 // lapsedAnswer is a host's answers to service.Lapsed.
@@ -123,10 +120,10 @@ func (o *Ops) lapsedHere(ctx context.Context, shards placement.Set) (all lapsedA
 
 type decisionsQuery struct {
 	Shard mesh.Shard
-	Docs  auth.Scopes
+	access.Reach
 }
 
 func (o *Ops) decisionsHere(ctx context.Context, q decisionsQuery) (struct{}, error) {
-	_, err := o.node.Ask(ctx, q.Shard, &service.Decisions{Covers: q.Docs.Cover})
+	_, err := o.node.Ask(ctx, q.Shard, &service.Decisions{Covers: q.Has})
 	return struct{}{}, err
 }

@@ -10,7 +10,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/core/replica"
-	"quillmesh.dev/quillmesh/internal/identity/auth"
+	"quillmesh.dev/quillmesh/internal/identity/access"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/node/loop"
@@ -20,10 +20,9 @@ import (
 
 // HoldQuery asks for a page of the open holds.
 type HoldQuery struct {
-	Docs   []string // names, and prefixes that end in "*"
-	Except []string // the same, for documents to leave out
-	Holder string   // a name, or empty for everyone's
-	After  string   // the Next of the page before
+	access.Reach
+	Holder string // a name, or empty for everyone's
+	After  string // the Next of the page before
 	Limit  int
 }
 
@@ -36,9 +35,8 @@ type HoldPage struct {
 
 // holdListing asks for the first holds beyond a key, in some shards.
 type holdListing struct {
-	Shards   placement.Set
-	Docs     []string
-	Except   []string
+	Shards placement.Set
+	access.Reach
 	Holder   string
 	AfterKey string
 	Limit    int
@@ -67,7 +65,7 @@ func (o *Ops) Holds(ctx context.Context, q HoldQuery) (HoldPage, error) {
 	wanted := q.Limit + 1 // One more tells whether there is a next page.
 	var found holdsFound
 	for _, p := range node.Everywhere(ctx, o.node, methodHolds, func(shards placement.Set) holdListing {
-		return holdListing{shards, q.Docs, q.Except, q.Holder, string(after), wanted}
+		return holdListing{shards, q.Reach, q.Holder, string(after), wanted}
 	}) {
 		if p.Err != nil {
 			return HoldPage{}, p.Err
@@ -86,7 +84,6 @@ func (o *Ops) Holds(ctx context.Context, q HoldQuery) (HoldPage, error) {
 }
 
 func (o *Ops) holdsHere(ctx context.Context, l holdListing) (all holdsFound, err error) {
-	inScope := func(doc string) bool { return auth.Scopes(l.Docs).Cover(doc) && !auth.Scopes(l.Except).Cover(doc) }
 	byShard, err := node.EachHere(o.node, l.Shards, func(_ mesh.Shard, h *loop.Host) (found holdsFound, err error) {
 		answer, err := h.Call(ctx, &replica.Holds{})
 		if err != nil {
@@ -98,7 +95,7 @@ func (o *Ops) holdsHere(ctx context.Context, l holdListing) (all holdsFound, err
 				break
 			}
 			doc, _, _ := SplitHoldKey(hold.ID)
-			if (l.Holder == "" || hold.Holder.Name == l.Holder) && inScope(doc) {
+			if (l.Holder == "" || hold.Holder.Name == l.Holder) && l.Has(doc) {
 				found.Holds = append(found.Holds, hold)
 			}
 		}
