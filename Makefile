@@ -1,4 +1,4 @@
-.PHONY: build test test-long queue lint test-perf test-alerts test-package promtool word release generate permissions performance compare costs soak disks attacks sim liveness mutants model
+.PHONY: build test test-long queue lint test-perf test-alerts test-package promtool word release generate generated permissions performance compare costs soak disks attacks sim liveness mutants model
 
 build:
 	go build -o . ./cmd/...
@@ -121,6 +121,11 @@ costs:
 generate:
 	protoc --plugin=protoc-gen-go="$$(go tool -n protoc-gen-go)" --go_out=. --go_opt=paths=source_relative $$(git ls-files -co --exclude-standard '*.proto')
 
+# Writes every committed file that is derived from others, but for the .proto files' code. Run it once after merging, and not in each branch.
+generated:
+	QUILLMESH_GENERATE=1 go test -count 1 ./internal/check/known ./internal/front/api -run ^TestGenerated
+	$(MAKE) permissions web
+
 # The table of every route against every role, scope and wall.
 permissions:
-	go test ./internal/front/api -run EveryRouteAgainst -permissions $(CURDIR)/docs/permissions.md
+	go test ./internal/front/api -count 1 -run EveryRouteAgainst -permissions $(CURDIR)/docs/permissions.md

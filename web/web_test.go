@@ -46,7 +46,7 @@ func TestBundleIsCurrent(t *testing.T) {
 		fmt.Fprintf(sum, "%s\n%s", path, content)
 	}
 	if string(embedded()["/sources.txt"].plain) != fmt.Sprintf("%x\n", sum.Sum(nil)) {
-		t.Error(`web/dist was built from other sources: run "make web" and commit the result`)
+		t.Error(`web/dist was built from other sources: run "make generated" and commit the result`)
 	}
 }
 

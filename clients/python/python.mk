@@ -1,5 +1,5 @@
 # The Python client. Only these targets need micromamba, which installs Python and the tools in .bin/python.
-.PHONY: python-tools wheel lint-python python-api
+.PHONY: python-tools wheel lint-python
 
 PYTHON_BIN = .bin/python/bin
 PYTHON_SOURCE = clients/python/src clients/python/tests examples/playbook
@@ -21,7 +21,3 @@ lint-python: python-tools
 	$(PYTHON_BIN)/ruff check --no-cache --config $(PYTHON_CONFIG) $(PYTHON_SOURCE)
 	$(PYTHON_BIN)/ruff format --no-cache --config $(PYTHON_CONFIG) --diff $(PYTHON_SOURCE)
 	$(PYTHON_BIN)/python -m mypy --cache-dir .bin/mypy --config-file $(PYTHON_CONFIG) $(PYTHON_SOURCE)
-
-# Writes the client's types and calls from /openapi.json. It needs only Go.
-python-api:
-	go test ./internal/front/api -count 1 -run ThePythonClientFollows -python

@@ -127,6 +127,7 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 - [Hidden documents](api-hidden-documents.md): named versions and revocations are ordinary documents.
   **Partly replaced:** revocations as a document, by [a set at every node](revocations.md); the zip as the way to upgrade, by [full backups](backups.md).
 - [Walls and shares](walls.md): rules that never change, in the revocations' list, and why someone behind a wall is refused whatever is about all documents.
+- [One function for rights](one-function-for-rights.md): every route, list and replica asks the same decision.
 - [Single sign-on](sign-on.md): no state at the nodes, one ID for each login, and a key that cannot make an administrator.
 - [The audit log](audit-log.md): a stream for each process, and what a flood of refusals costs.
 - [Revocations](revocations.md): they left the shards, where a client could stall them, for a set that every node keeps. Also DNS rebinding, and metrics for strangers.
@@ -183,6 +184,7 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
   **Partly replaced:** its stages, by [one queue](test-queue.md).
 - [One queue for the tests](test-queue.md): longest first, with quiet cores only for the tests that judge time, and a verdict wanted from every test.
 - [A guard for speed](speed-guard.md): counts of allocations and of statements for each edit, in place of a clock.
+- [Generated files](generated-clients.md): what is derived and written once on merging, and one generator for three clients.
 - [Speed work that is held back](held-back.md): admission, the index of titles and a shorter tail wait for the last wrong answers.
 
 ## Built, and not in the product

@@ -1,21 +1,13 @@
-package api
+package apigen
 
 import (
-	"flag"
 	"fmt"
-	"maps"
-	"os"
 	"regexp"
 	"slices"
 	"strings"
-	"testing"
 
 	"github.com/google/jsonschema-go/jsonschema"
 )
-
-var writePython = flag.Bool("python", false, "write the Python client's types and calls")
-
-const pythonFile = "../../../clients/python/src/quillmesh/api.py"
 
 // pythonOperations may all be sent again just as they are. A setting may not: it needs If-Match and Idempotency-Key.
 var pythonOperations = []string{
@@ -23,28 +15,20 @@ var pythonOperations = []string{
 	"listSuggestions", "accept", "reject", "listConflicts", "listComments", "comment", "resolve", "listHistory", "listToCheck",
 }
 
-func TestThePythonClientFollowsTheDescription(t *testing.T) {
-	api := readDescription(t, newRig(t, Options{}).want("GET /openapi.json", "", 200).body)
+func (api description) python() []byte {
 	module := pythonModule{schemas: api.Components.Schemas, declared: map[string]bool{}}
-	for _, path := range slices.Sorted(maps.Keys(api.Paths)) {
-		for _, method := range slices.Sorted(maps.Keys(api.Paths[path])) {
-			if operation := api.Paths[path][method]; slices.Contains(pythonOperations, operation.OperationID) {
-				module.addCall(strings.ToUpper(method), path, operation)
-			}
+	for name := range inOrder(module.schemas) {
+		module.declare(name)
+	}
+	for _, o := range api.operations() {
+		if slices.Contains(pythonOperations, o.OperationID) {
+			module.addCall(o)
 		}
 	}
-	source := fmt.Sprintf(pythonSource, &module.types, &module.calls)
-	if *writePython {
-		if err := os.WriteFile(pythonFile, []byte(source), 0o644); err != nil {
-			t.Fatal(err)
-		}
-	}
-	if committed, _ := os.ReadFile(pythonFile); string(committed) != source {
-		t.Error(`the API has changed: run "make python-api", and commit the result`)
-	}
+	return fmt.Appendf(nil, pythonSource, notice, &module.types, &module.calls)
 }
 
-const pythonSource = `# Code generated from /openapi.json by "make python-api". DO NOT EDIT.
+const pythonSource = `# %s
 """The API's types, and a method for each call."""
 
 from abc import ABC, abstractmethod
@@ -78,7 +62,7 @@ type pythonModule struct {
 
 var capital = regexp.MustCompile(`[A-Z]`)
 
-func (m *pythonModule) addCall(method, path string, operation describedOperation) {
+func (m *pythonModule) addCall(o operation) {
 	positional, named, sent := []string{"self"}, []string{"*"}, map[string][]string{}
 	inQuery := map[string]bool{}
 	add := func(in, name string, schema *jsonschema.Schema, required bool) {
@@ -97,14 +81,13 @@ func (m *pythonModule) addCall(method, path string, operation describedOperation
 			positional = append(positional, argument)
 		}
 	}
-	for _, p := range operation.Parameters {
+	for _, p := range o.Parameters {
 		add(p.In, p.Name, p.Schema, p.Required)
 	}
-	if reference := operation.RequestBody.Content[jsonType[0]].Schema; reference != nil {
-		body := m.schemas[strings.TrimPrefix(reference.Ref, schemaPrefix)]
-		for _, name := range slices.Sorted(maps.Keys(body.Properties)) {
-			if !inQuery[name] { // A rejection's author may be in its query or its body.
-				add("body", name, body.Properties[name], slices.Contains(body.Required, name) && name != "id") // The client makes IDs.
+	if reference := o.RequestBody.json(); reference != nil {
+		for _, f := range fieldsOf(m.schemas[nameOf(reference)]) {
+			if !inQuery[f.name] { // A rejection's author may be in its query or its body.
+				add("body", f.name, f.Schema, f.required && f.name != "id") // The client makes IDs.
 			}
 		}
 	}
@@ -112,9 +95,9 @@ func (m *pythonModule) addCall(method, path string, operation describedOperation
 		named = nil
 	}
 	fmt.Fprintf(&m.calls, pythonCall,
-		strings.ToLower(capital.ReplaceAllString(operation.OperationID, "_$0")), strings.Join(append(positional, named...), ",\n        "),
-		m.typeOf(operation.Responses["200"].Content[jsonType[0]].Schema), operation.Summary,
-		method, path, strings.Join(sent["path"], ", "), strings.Join(sent["query"], ", "), strings.Join(sent["body"], ", "))
+		strings.ToLower(capital.ReplaceAllString(o.OperationID, "_$0")), strings.Join(append(positional, named...), ",\n        "),
+		m.typeOf(o.Responses["200"].json()), o.Summary,
+		o.method, o.path, strings.Join(sent["path"], ", "), strings.Join(sent["query"], ", "), strings.Join(sent["body"], ", "))
 }
 
 func (m *pythonModule) typeOf(schema *jsonschema.Schema) string {
@@ -122,7 +105,7 @@ func (m *pythonModule) typeOf(schema *jsonschema.Schema) string {
 	case schema == nil:
 		return "None"
 	case schema.Ref != "":
-		return m.declare(strings.TrimPrefix(schema.Ref, schemaPrefix))
+		return m.declare(nameOf(schema))
 	case schema.Items != nil:
 		return "list[" + m.typeOf(schema.Items) + "]"
 	}
@@ -135,13 +118,13 @@ func (m *pythonModule) declare(name string) string {
 		return name
 	}
 	m.declared[name] = true
-	schema, fields := m.schemas[name], ""
-	for _, field := range slices.Sorted(maps.Keys(schema.Properties)) {
-		kind := m.typeOf(schema.Properties[field])
-		if !slices.Contains(schema.Required, field) {
+	fields := ""
+	for _, f := range fieldsOf(m.schemas[name]) {
+		kind := m.typeOf(f.Schema)
+		if !f.required {
 			kind = "NotRequired[" + kind + "]"
 		}
-		fields += fmt.Sprintf("    %q: %s,\n", field, kind)
+		fields += fmt.Sprintf("    %q: %s,\n", f.name, kind)
 	}
 	fmt.Fprintf(&m.types, "\n%s = TypedDict(%[1]q, {\n%s})\n", name, fields)
 	return name

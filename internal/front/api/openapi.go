@@ -90,20 +90,27 @@ func (s *server) openAPI(c *call) error {
 }
 
 func (s *server) encodeDescription() ([]byte, error) {
-	return json.Marshal(s.describe(), json.Deterministic(true))
+	return json.Marshal(describe(s.features()), json.Deterministic(true))
 }
 
 // describe builds the OpenAPI document from the routes, and the types that their handlers use.
-func (s *server) describe() object {
+func describe(features []feature) object {
 	paths, schemas := map[string]object{}, newSchemas()
-	for _, r := range s.routes() {
-		method, path, _ := strings.Cut(r.pattern, " ")
-		if paths[path] == nil {
-			paths[path] = object{}
+	var tags []object
+	for _, f := range features {
+		tags = append(tags, object{"name": f.title})
+		for _, r := range f.routes {
+			method, path, _ := strings.Cut(r.pattern, " ")
+			if paths[path] == nil {
+				paths[path] = object{}
+			}
+			operation := r.operation(schemas)
+			operation["tags"] = []string{f.title}
+			paths[path][strings.ToLower(method)] = operation
 		}
-		paths[path][strings.ToLower(method)] = r.operation(schemas)
 	}
 	return object{
+		"tags":     tags,
 		"openapi":  "3.1.0",
 		"info":     object{"title": "Quillmesh", "version": "1", "summary": "One text and one token pool across three sites"},
 		"paths":    paths,
@@ -160,6 +167,8 @@ func (r route) operation(schemas schemas) object {
 	}
 	if r.needs.open() {
 		operation["security"] = []object{}
+	} else {
+		operation["x-roles"] = r.needs.Roles
 	}
 	return operation
 }

@@ -65,8 +65,15 @@ func (s schemas) of(example any) *jsonschema.Schema {
 
 // refer also allows unknown fields, which both sides must ignore, and drops the null that we never send.
 func (s schemas) refer(t reflect.Type, schema *jsonschema.Schema) *jsonschema.Schema {
+	isPointer := t.Kind() == reflect.Pointer
 	for t.Kind() == reflect.Pointer {
 		t = t.Elem()
+	}
+	if t.Kind() == reflect.Int64 || t.Kind() == reflect.Uint64 {
+		schema.Format = "int64"
+	}
+	if isPointer && t.Kind() != reflect.Struct {
+		schema.Extra = object{"x-zero-counts": true} // 0, false or "" is not the same as leaving the field out.
 	}
 	if len(schema.Types) == 2 && schema.Types[0] == "null" {
 		schema.Type, schema.Types = schema.Types[1], nil

@@ -2,6 +2,7 @@
 export { Client, newWriter, type RangeOptions, type WordExport } from "./client";
 export * from "./negotiation";
 export * from "./protocol";
+export type * as rest from "./rest";
 export * from "./review";
 export * from "./structure";
 export { type Host, Session } from "./session";

@@ -1,32 +1,223 @@
-# Code generated from /openapi.json by "make python-api". DO NOT EDIT.
+# Code generated from docs/openapi.json by "make generated". DO NOT EDIT.
 """The API's types, and a method for each call."""
 
 from abc import ABC, abstractmethod
 from typing import Any, NotRequired, TypedDict, cast
 
-ListedDocument = TypedDict("ListedDocument", {
-    "changed": NotRequired[str],
-    "name": str,
-    "title": NotRequired[str],
-})
-
-ListAnswer = TypedDict("ListAnswer", {
-    "docs": list[ListedDocument],
-    "next": NotRequired[str],
-    "stale": bool,
-})
-
-ReadAnswer = TypedDict("ReadAnswer", {
-    "length": int,
-    "site": str,
-    "stale": bool,
-    "staleness_ms": int,
+Wording = TypedDict("Wording", {
+    "from": int,
     "text": str,
+    "to": int,
+})
+
+AckAnswer = TypedDict("AckAnswer", {
+    "current": NotRequired[Wording],
+    "day": NotRequired[str],
+    "duplicate": bool,
+    "id": str,
+    "overlap": NotRequired[bool],
+    "owner": NotRequired[str],
+    "state": str,
+    "to_check": NotRequired[int],
+    "tokens": NotRequired[int],
     "version": str,
 })
 
-CreateAnswer = TypedDict("CreateAnswer", {
+AmendAnswer = TypedDict("AmendAnswer", {
+    "duplicate": bool,
     "version": str,
+})
+
+AmendRequest = TypedDict("AmendRequest", {
+    "author": NotRequired[str],
+    "external": NotRequired[bool],
+    "id": NotRequired[str],
+    "revision": NotRequired[int],
+    "text": NotRequired[str],
+})
+
+AwaitedNode = TypedDict("AwaitedNode", {
+    "node": str,
+    "remedy": str,
+    "shards": int,
+    "site": str,
+})
+
+BatchAnswer = TypedDict("BatchAnswer", {
+    "results": list[dict[str, Any]],
+})
+
+BatchRequest = TypedDict("BatchRequest", {
+    "edits": list[dict[str, Any]],
+})
+
+BeginSignInAnswer = TypedDict("BeginSignInAnswer", {
+    "secret": str,
+    "url": str,
+})
+
+BeginSignInRequest = TypedDict("BeginSignInRequest", {
+    "redirect": str,
+    "silent": NotRequired[bool],
+})
+
+Beneath = TypedDict("Beneath", {
+    "at": int,
+    "id": str,
+    "old": str,
+})
+
+BudgetAnswer = TypedDict("BudgetAnswer", {
+    "agent_limit": NotRequired[int],
+    "day": str,
+    "limit": NotRequired[int],
+    "stale": bool,
+    "used": NotRequired[int],
+})
+
+BudgetLimits = TypedDict("BudgetLimits", {
+    "agent_limit": NotRequired[int],
+    "limit": NotRequired[int],
+})
+
+Patch = TypedDict("Patch", {
+    "at": int,
+    "delete": NotRequired[int],
+    "insert": NotRequired[str],
+})
+
+CatchUpAnswer = TypedDict("CatchUpAnswer", {
+    "others": list[Patch],
+    "own": list[Patch],
+    "own_deleted": list[Patch],
+    "stale": bool,
+    "version": str,
+})
+
+SentEdit = TypedDict("SentEdit", {
+    "author": NotRequired[str],
+    "base": str,
+    "compared": bool,
+    "id": str,
+    "mode": NotRequired[str],
+    "patches": list[Patch],
+    "reason": NotRequired[str],
+    "reservation": NotRequired[str],
+    "tokens": NotRequired[int],
+})
+
+SliceObject = TypedDict("SliceObject", {
+    "at": int,
+    "holds": NotRequired[dict[str, Any]],
+    "id": str,
+    "order": NotRequired[int],
+    "side": str,
+    "unsure_by": NotRequired[str],
+})
+
+SliceParagraph = TypedDict("SliceParagraph", {
+    "ids": NotRequired[list[str]],
+    "like": NotRequired[str],
+    "props": NotRequired[dict[str, Any]],
+})
+
+Operation = TypedDict("Operation", {
+    "after": NotRequired[bool],
+    "at": NotRequired[int],
+    "clear": NotRequired[bool],
+    "columns": NotRequired[int],
+    "deleted": NotRequired[bool],
+    "from": NotRequired[int],
+    "id": NotRequired[str],
+    "if": NotRequired[dict[str, Any]],
+    "kind": NotRequired[str],
+    "look": NotRequired[dict[str, Any]],
+    "object": NotRequired[SliceObject],
+    "of": NotRequired[str],
+    "old": NotRequired[str],
+    "op": str,
+    "order": NotRequired[int],
+    "paragraph": NotRequired[SliceParagraph],
+    "props": NotRequired[dict[str, Any]],
+    "seen": NotRequired[SliceParagraph],
+    "set": NotRequired[dict[str, Any]],
+    "side": NotRequired[str],
+    "target": NotRequired[str],
+    "text": NotRequired[str],
+    "to": NotRequired[int],
+    "was": NotRequired[dict[str, Any]],
+})
+
+Copy = TypedDict("Copy", {
+    "from": int,
+    "to": int,
+    "version": str,
+})
+
+SliceRun = TypedDict("SliceRun", {
+    "length": int,
+    "look": NotRequired[dict[str, Any]],
+})
+
+Slice = TypedDict("Slice", {
+    "document": str,
+    "kinds": NotRequired[dict[str, Any]],
+    "last": NotRequired[SliceParagraph],
+    "objects": NotRequired[list[SliceObject]],
+    "paragraphs": NotRequired[list[SliceParagraph]],
+    "runs": NotRequired[list[SliceRun]],
+    "text": str,
+})
+
+StructurePatch = TypedDict("StructurePatch", {
+    "at": int,
+    "copy": NotRequired[Copy],
+    "cut": NotRequired[bool],
+    "delete": NotRequired[int],
+    "insert": NotRequired[str],
+    "slice": NotRequired[Slice],
+})
+
+StructureRequest = TypedDict("StructureRequest", {
+    "author": NotRequired[str],
+    "base": str,
+    "exact": NotRequired[bool],
+    "id": str,
+    "mode": NotRequired[str],
+    "operations": NotRequired[list[Operation]],
+    "patches": NotRequired[list[StructurePatch]],
+    "reason": NotRequired[str],
+    "reservation": NotRequired[str],
+    "retypes": NotRequired[bool],
+    "tokens": NotRequired[int],
+    "undo": NotRequired[bool],
+})
+
+CatchUpRequest = TypedDict("CatchUpRequest", {
+    "after": NotRequired[str],
+    "at": NotRequired[str],
+    "own": NotRequired[list[SentEdit]],
+    "own_structure": NotRequired[list[StructureRequest]],
+    "since": str,
+})
+
+CellView = TypedDict("CellView", {
+    "cell": str,
+    "column": int,
+    "column_span": int,
+    "covered": NotRequired[bool],
+    "row": str,
+    "row_span": int,
+    "shade": NotRequired[str],
+    "table": str,
+})
+
+ChargeAnswer = TypedDict("ChargeAnswer", {
+    "call": NotRequired[str],
+    "doc": str,
+    "id": str,
+    "model": NotRequired[str],
+    "tokens": int,
 })
 
 Reply = TypedDict("Reply", {
@@ -114,42 +305,6 @@ SuggestedObject = TypedDict("SuggestedObject", {
     "text": NotRequired[str],
 })
 
-Beneath = TypedDict("Beneath", {
-    "at": int,
-    "id": str,
-    "old": str,
-})
-
-SliceParagraph = TypedDict("SliceParagraph", {
-    "ids": NotRequired[list[str]],
-    "like": NotRequired[str],
-    "props": NotRequired[dict[str, Any]],
-})
-
-SliceObject = TypedDict("SliceObject", {
-    "at": int,
-    "holds": NotRequired[dict[str, Any]],
-    "id": str,
-    "order": NotRequired[int],
-    "side": str,
-    "unsure_by": NotRequired[str],
-})
-
-SliceRun = TypedDict("SliceRun", {
-    "length": int,
-    "look": NotRequired[dict[str, Any]],
-})
-
-Slice = TypedDict("Slice", {
-    "document": str,
-    "kinds": NotRequired[dict[str, Any]],
-    "last": NotRequired[SliceParagraph],
-    "objects": NotRequired[list[SliceObject]],
-    "paragraphs": NotRequired[list[SliceParagraph]],
-    "runs": NotRequired[list[SliceRun]],
-    "text": str,
-})
-
 SuggestedPatch = TypedDict("SuggestedPatch", {
     "at": int,
     "labels": NotRequired[list[str]],
@@ -192,12 +347,30 @@ ClauseAnswer = TypedDict("ClauseAnswer", {
     "version": str,
 })
 
-CommentsAnswer = TypedDict("CommentsAnswer", {
-    "comments": list[Thread],
-    "next": NotRequired[str],
-    "stale": bool,
-    "staleness_ms": int,
-    "version": str,
+NodeSummary = TypedDict("NodeSummary", {
+    "name": str,
+    "up": bool,
+    "url": NotRequired[str],
+})
+
+SiteSummary = TypedDict("SiteSummary", {
+    "behind": int,
+    "lag_ms": int,
+    "name": str,
+    "nodes": list[NodeSummary],
+    "relayed": NotRequired[bool],
+    "rtt_ms": float,
+    "up": bool,
+})
+
+ClusterAnswer = TypedDict("ClusterAnswer", {
+    "backfilled": bool,
+    "clocks": NotRequired[list[str]],
+    "node": str,
+    "ready": bool,
+    "site": str,
+    "sites": list[SiteSummary],
+    "waiting": NotRequired[list[str]],
 })
 
 CommentAnswer = TypedDict("CommentAnswer", {
@@ -206,8 +379,22 @@ CommentAnswer = TypedDict("CommentAnswer", {
     "version": str,
 })
 
-ResolvedAnswer = TypedDict("ResolvedAnswer", {
-    "resolved": bool,
+CommentRequest = TypedDict("CommentRequest", {
+    "author": NotRequired[str],
+    "base": NotRequired[str],
+    "external": NotRequired[bool],
+    "from": NotRequired[int],
+    "id": str,
+    "reply_to": NotRequired[str],
+    "text": str,
+    "to": NotRequired[int],
+})
+
+CommentsAnswer = TypedDict("CommentsAnswer", {
+    "comments": list[Thread],
+    "next": NotRequired[str],
+    "stale": bool,
+    "staleness_ms": int,
     "version": str,
 })
 
@@ -243,10 +430,95 @@ ConflictsAnswer = TypedDict("ConflictsAnswer", {
     "version": str,
 })
 
-Copy = TypedDict("Copy", {
-    "from": int,
-    "to": int,
+CounterRequest = TypedDict("CounterRequest", {
+    "author": NotRequired[str],
+    "base": str,
+    "id": str,
+    "old": NotRequired[str],
+    "text": str,
+})
+
+CreateAnswer = TypedDict("CreateAnswer", {
     "version": str,
+})
+
+Credential = TypedDict("Credential", {
+    "after": NotRequired[str],
+    "docs": NotRequired[list[str]],
+    "expires": str,
+    "follows": NotRequired[bool],
+    "groups": NotRequired[list[str]],
+    "id": str,
+    "issued": str,
+    "name": str,
+    "reads": NotRequired[list[str]],
+    "real_name": NotRequired[str],
+    "role": str,
+    "sign_on": NotRequired[bool],
+})
+
+ListedCredential = TypedDict("ListedCredential", {
+    "after": NotRequired[str],
+    "docs": NotRequired[list[str]],
+    "expires": str,
+    "follows": NotRequired[bool],
+    "groups": NotRequired[list[str]],
+    "id": str,
+    "issued": str,
+    "name": str,
+    "reads": NotRequired[list[str]],
+    "real_name": NotRequired[str],
+    "revoked": bool,
+    "role": str,
+    "sign_on": NotRequired[bool],
+})
+
+CredentialsAnswer = TypedDict("CredentialsAnswer", {
+    "credentials": list[ListedCredential],
+    "next": NotRequired[str],
+})
+
+CursorRequest = TypedDict("CursorRequest", {
+    "anchor": int,
+    "gone": NotRequired[bool],
+    "head": int,
+    "id": str,
+    "name": NotRequired[str],
+    "version": NotRequired[str],
+})
+
+Dated = TypedDict("Dated", {
+    "author": str,
+    "name": str,
+    "time": NotRequired[str],
+    "version": str,
+})
+
+DecisionAnswer = TypedDict("DecisionAnswer", {
+    "state": str,
+    "version": str,
+})
+
+DiskStatus = TypedDict("DiskStatus", {
+    "free_bytes": int,
+    "reserve_bytes": int,
+    "warning": NotRequired[str],
+})
+
+DocumentAnswer = TypedDict("DocumentAnswer", {
+    "changed": NotRequired[str],
+    "name": str,
+    "stale": bool,
+    "title": NotRequired[str],
+})
+
+DrainRequest = TypedDict("DrainRequest", {
+    "drain": bool,
+})
+
+Dropped = TypedDict("Dropped", {
+    "count": int,
+    "what": str,
 })
 
 EditPatch = TypedDict("EditPatch", {
@@ -256,23 +528,33 @@ EditPatch = TypedDict("EditPatch", {
     "insert": NotRequired[str],
 })
 
-Wording = TypedDict("Wording", {
-    "from": int,
-    "text": str,
-    "to": int,
+EditRequest = TypedDict("EditRequest", {
+    "author": NotRequired[str],
+    "base": str,
+    "compared": NotRequired[bool],
+    "id": str,
+    "mode": NotRequired[str],
+    "patches": list[EditPatch],
+    "reason": NotRequired[str],
+    "reservation": NotRequired[str],
+    "tokens": NotRequired[int],
 })
 
-AckAnswer = TypedDict("AckAnswer", {
-    "current": NotRequired[Wording],
-    "day": NotRequired[str],
-    "duplicate": bool,
-    "id": str,
-    "overlap": NotRequired[bool],
-    "owner": NotRequired[str],
+FinishSignInRequest = TypedDict("FinishSignInRequest", {
+    "code": str,
+    "redirect": str,
+    "secret": str,
     "state": str,
-    "to_check": NotRequired[int],
-    "tokens": NotRequired[int],
-    "version": str,
+})
+
+FormatRequest = TypedDict("FormatRequest", {
+    "format": int,
+})
+
+FormatStatus = TypedDict("FormatStatus", {
+    "held_by": NotRequired[list[str]],
+    "newest": int,
+    "on": int,
 })
 
 HistoryPatch = TypedDict("HistoryPatch", {
@@ -306,54 +588,35 @@ HistoryAnswer = TypedDict("HistoryAnswer", {
     "version": str,
 })
 
-OutlineAnswer = TypedDict("OutlineAnswer", {
-    "headings": list[Heading],
-    "length": int,
-    "next": NotRequired[int],
-    "stale": bool,
-    "staleness_ms": int,
-    "version": str,
-})
-
-ReserveAnswer = TypedDict("ReserveAnswer", {
+ListedHold = TypedDict("ListedHold", {
+    "credential": NotRequired[str],
     "day": str,
+    "doc": str,
     "expires": str,
+    "holder": str,
     "id": str,
+    "model": NotRequired[str],
     "reservation": str,
-    "site": str,
     "tokens": int,
 })
 
-Match = TypedDict("Match", {
-    "after": str,
-    "before": str,
-    "from": int,
-    "heading": NotRequired[str],
-    "label": NotRequired[str],
-    "text": str,
-    "to": int,
-})
-
-SearchAnswer = TypedDict("SearchAnswer", {
-    "length": int,
-    "matches": list[Match],
-    "next": NotRequired[int],
-    "stale": bool,
-    "staleness_ms": int,
-    "total": int,
-    "version": str,
-})
-
-SuggestionsAnswer = TypedDict("SuggestionsAnswer", {
+HoldsAnswer = TypedDict("HoldsAnswer", {
+    "holds": list[ListedHold],
     "next": NotRequired[str],
     "stale": bool,
-    "staleness_ms": int,
-    "suggestions": list[Suggestion],
-    "version": str,
 })
 
-DecisionAnswer = TypedDict("DecisionAnswer", {
-    "state": str,
+KeptCatalog = TypedDict("KeptCatalog", {
+    "count": int,
+    "what": str,
+})
+
+ImportAnswer = TypedDict("ImportAnswer", {
+    "comments": int,
+    "hidden": int,
+    "kept": list[KeptCatalog],
+    "paragraphs": int,
+    "suggestions": int,
     "version": str,
 })
 
@@ -371,12 +634,81 @@ ItemToCheck = TypedDict("ItemToCheck", {
     "value": NotRequired[str],
 })
 
-ToCheckAnswer = TypedDict("ToCheckAnswer", {
-    "items": list[ItemToCheck],
+LegalHoldAnswer = TypedDict("LegalHoldAnswer", {
+    "held": bool,
+})
+
+LegalHoldState = TypedDict("LegalHoldState", {
+    "held": bool,
+    "stale": NotRequired[bool],
+})
+
+LimitAnswer = TypedDict("LimitAnswer", {
+    "limit": int,
+    "stale": bool,
+})
+
+LimitRequest = TypedDict("LimitRequest", {
+    "limit": int,
+})
+
+Line = TypedDict("Line", {
+    "action": str,
+    "count": NotRequired[int],
+    "credential": NotRequired[Credential],
+    "detail": NotRequired[str],
+    "doc": str,
+    "from": NotRequired[str],
+    "next": str,
+    "site": str,
+    "time": str,
+    "who": str,
+})
+
+ListedDocument = TypedDict("ListedDocument", {
+    "changed": NotRequired[str],
+    "name": str,
+    "title": NotRequired[str],
+})
+
+ListAnswer = TypedDict("ListAnswer", {
+    "docs": list[ListedDocument],
     "next": NotRequired[str],
     "stale": bool,
-    "staleness_ms": int,
-    "version": str,
+})
+
+ListView = TypedDict("ListView", {
+    "id": str,
+    "labels": list[str],
+})
+
+ListedShare = TypedDict("ListedShare", {
+    "at": str,
+    "by": str,
+    "group": NotRequired[str],
+    "id": str,
+    "name": NotRequired[str],
+    "role": str,
+})
+
+ListedWall = TypedDict("ListedWall", {
+    "at": str,
+    "by": str,
+    "docs": list[str],
+    "groups": NotRequired[list[str]],
+    "id": str,
+    "names": NotRequired[list[str]],
+    "reason": NotRequired[str],
+})
+
+Match = TypedDict("Match", {
+    "after": str,
+    "before": str,
+    "from": int,
+    "heading": NotRequired[str],
+    "label": NotRequired[str],
+    "text": str,
+    "to": int,
 })
 
 MeAnswer = TypedDict("MeAnswer", {
@@ -391,6 +723,130 @@ MeAnswer = TypedDict("MeAnswer", {
     "suggest_only": NotRequired[bool],
 })
 
+Member = TypedDict("Member", {
+    "node": str,
+    "site": str,
+    "url": NotRequired[str],
+})
+
+MemoryShare = TypedDict("MemoryShare", {
+    "limit_bytes": int,
+    "name": str,
+    "used_bytes": int,
+})
+
+MemoryStatus = TypedDict("MemoryStatus", {
+    "budget_bytes": int,
+    "least_budget_bytes": int,
+    "shares": list[MemoryShare],
+    "warning": NotRequired[str],
+})
+
+NameRequest = TypedDict("NameRequest", {
+    "author": NotRequired[str],
+    "version": str,
+})
+
+NamedText = TypedDict("NamedText", {
+    "author": str,
+    "name": str,
+    "text": str,
+    "version": str,
+})
+
+NamedVersion = TypedDict("NamedVersion", {
+    "author": str,
+    "name": str,
+    "version": str,
+})
+
+NamedVersionAnswer = TypedDict("NamedVersionAnswer", {
+    "author": str,
+    "name": str,
+    "rivals": NotRequired[list[NamedText]],
+    "stale": bool,
+    "text": str,
+    "version": str,
+})
+
+NodeStatus = TypedDict("NodeStatus", {
+    "build": NotRequired[str],
+    "draining": NotRequired[bool],
+    "failing": NotRequired[bool],
+    "memory_bytes": NotRequired[int],
+    "node": str,
+    "reads_format": NotRequired[int],
+    "refused": NotRequired[str],
+    "relayed": NotRequired[bool],
+    "round_trip_ms": float,
+    "shards": int,
+    "site": str,
+    "up": bool,
+    "url": NotRequired[str],
+})
+
+NodesAnswer = TypedDict("NodesAnswer", {
+    "nodes": list[Member],
+})
+
+OutlineAnswer = TypedDict("OutlineAnswer", {
+    "headings": list[Heading],
+    "length": int,
+    "next": NotRequired[int],
+    "stale": bool,
+    "staleness_ms": int,
+    "version": str,
+})
+
+Overruled = TypedDict("Overruled", {
+    "author": str,
+    "outdated": bool,
+    "text": str,
+})
+
+RunView = TypedDict("RunView", {
+    "format": dict[str, Any],
+    "from": int,
+    "to": int,
+})
+
+ParagraphView = TypedDict("ParagraphView", {
+    "cells": NotRequired[list[CellView]],
+    "fields": NotRequired[list[Field]],
+    "format": NotRequired[dict[str, Any]],
+    "from": int,
+    "id": NotRequired[str],
+    "label": NotRequired[str],
+    "number": NotRequired[str],
+    "objects": NotRequired[list[ObjectView]],
+    "runs": NotRequired[list[RunView]],
+    "text": str,
+    "to": int,
+})
+
+Passage = TypedDict("Passage", {
+    "agent": NotRequired[bool],
+    "author": str,
+    "from": int,
+    "overlap": NotRequired[bool],
+    "to": int,
+})
+
+PassagesAnswer = TypedDict("PassagesAnswer", {
+    "length": int,
+    "passages": list[Passage],
+    "stale": bool,
+    "staleness_ms": int,
+    "version": str,
+})
+
+PastTextAnswer = TypedDict("PastTextAnswer", {
+    "length": int,
+    "stale": bool,
+    "text": str,
+    "version": str,
+})
+
 PoolAnswer = TypedDict("PoolAnswer", {
     "day": str,
     "held": int,
@@ -400,6 +856,455 @@ PoolAnswer = TypedDict("PoolAnswer", {
     "spent": int,
     "stale": bool,
     "unrecovered": NotRequired[int],
+})
+
+SentChange = TypedDict("SentChange", {
+    "after": str,
+    "author": str,
+    "before": str,
+    "format": NotRequired[bool],
+    "new": str,
+    "old": str,
+    "ours": bool,
+    "part": NotRequired[str],
+})
+
+SentRemark = TypedDict("SentRemark", {
+    "author": str,
+    "text": str,
+})
+
+SentComment = TypedDict("SentComment", {
+    "author": str,
+    "quote": str,
+    "replies": list[SentRemark],
+    "text": str,
+})
+
+PreviewAnswer = TypedDict("PreviewAnswer", {
+    "changes": list[SentChange],
+    "comments": list[SentComment],
+    "cut": bool,
+    "overruled": list[Overruled],
+    "version": str,
+    "withheld": dict[str, Any],
+})
+
+ProblemAnswer = TypedDict("ProblemAnswer", {
+    "code": str,
+    "detail": str,
+    "matches": NotRequired[list[Match]],
+    "status": int,
+    "title": str,
+    "type": str,
+})
+
+ReadAnswer = TypedDict("ReadAnswer", {
+    "length": int,
+    "site": str,
+    "stale": bool,
+    "staleness_ms": int,
+    "text": str,
+    "version": str,
+})
+
+Recognised = TypedDict("Recognised", {
+    "how": str,
+    "turn": NotRequired[str],
+})
+
+RedlineChange = TypedDict("RedlineChange", {
+    "after": str,
+    "at": int,
+    "before": str,
+    "deleted": str,
+    "inserted": str,
+    "new_at": int,
+})
+
+RedlineAnswer = TypedDict("RedlineAnswer", {
+    "changes": list[RedlineChange],
+    "from": str,
+    "stale": bool,
+    "to": str,
+})
+
+RejectRequest = TypedDict("RejectRequest", {
+    "author": NotRequired[str],
+    "reason": NotRequired[str],
+})
+
+ReopenRequest = TypedDict("ReopenRequest", {
+    "restores": list[str],
+})
+
+ReplaceRequest = TypedDict("ReplaceRequest", {
+    "author": NotRequired[str],
+    "base": str,
+    "from": NotRequired[int],
+    "id": str,
+    "mode": NotRequired[str],
+    "new": str,
+    "old": str,
+    "reason": NotRequired[str],
+    "reservation": NotRequired[str],
+    "to": NotRequired[int],
+    "tokens": NotRequired[int],
+})
+
+ReplyCounts = TypedDict("ReplyCounts", {
+    "comments": int,
+    "suggestions": int,
+    "untracked": int,
+})
+
+ReserveAnswer = TypedDict("ReserveAnswer", {
+    "day": str,
+    "expires": str,
+    "id": str,
+    "reservation": str,
+    "site": str,
+    "tokens": int,
+})
+
+ReserveRequest = TypedDict("ReserveRequest", {
+    "id": str,
+    "tokens": int,
+    "ttl_ms": NotRequired[int],
+})
+
+ResolvedAnswer = TypedDict("ResolvedAnswer", {
+    "resolved": bool,
+    "version": str,
+})
+
+RestorationRequest = TypedDict("RestorationRequest", {
+    "author": NotRequired[str],
+    "base": str,
+    "id": str,
+    "reason": NotRequired[str],
+    "version": str,
+})
+
+RestoreEditRequest = TypedDict("RestoreEditRequest", {
+    "agent": NotRequired[bool],
+    "author": str,
+    "base": str,
+    "id": str,
+    "patches": list[Patch],
+})
+
+RetentionAnswer = TypedDict("RetentionAnswer", {
+    "seconds": NotRequired[int],
+    "stale": bool,
+})
+
+RetentionRequest = TypedDict("RetentionRequest", {
+    "seconds": int,
+})
+
+RevertAnswer = TypedDict("RevertAnswer", {
+    "duplicate": bool,
+    "id": str,
+    "suggestions": list[str],
+    "version": str,
+})
+
+RevertRequest = TypedDict("RevertRequest", {
+    "author": str,
+    "base": NotRequired[str],
+    "by": NotRequired[str],
+    "id": str,
+    "since": str,
+})
+
+Revocation = TypedDict("Revocation", {
+    "at": NotRequired[str],
+    "id": NotRequired[str],
+    "name": NotRequired[str],
+    "until": NotRequired[str],
+})
+
+RevocationsAnswer = TypedDict("RevocationsAnswer", {
+    "revocations": list[Revocation],
+    "stale": bool,
+})
+
+RevokeAnswer = TypedDict("RevokeAnswer", {
+    "at": NotRequired[str],
+    "confirmed": bool,
+    "id": NotRequired[str],
+    "name": NotRequired[str],
+    "seen": bool,
+    "until": NotRequired[str],
+    "waiting": list[str],
+})
+
+RevokeRequest = TypedDict("RevokeRequest", {
+    "id": NotRequired[str],
+    "name": NotRequired[str],
+})
+
+SearchAnswer = TypedDict("SearchAnswer", {
+    "length": int,
+    "matches": list[Match],
+    "next": NotRequired[int],
+    "stale": bool,
+    "staleness_ms": int,
+    "total": int,
+    "version": str,
+})
+
+SettleRequest = TypedDict("SettleRequest", {
+    "author": NotRequired[str],
+    "base": str,
+    "id": str,
+    "reason": NotRequired[str],
+    "text": str,
+})
+
+ShardStatus = TypedDict("ShardStatus", {
+    "applied": list[int],
+    "backfilled": bool,
+    "bad_disks": NotRequired[list[str]],
+    "docs": int,
+    "epoch": int,
+    "erasures": NotRequired[bool],
+    "full_copy_in_seconds": NotRequired[int],
+    "given_up": NotRequired[int],
+    "lacks_audit_log": NotRequired[bool],
+    "lacks_texts": NotRequired[bool],
+    "lag": NotRequired[dict[str, Any]],
+    "moving_to": NotRequired[str],
+    "node": str,
+    "quota": int,
+    "retired": NotRequired[str],
+    "roster": list[str],
+    "shard": int,
+    "staleness_ms": int,
+    "state": str,
+    "waiting": NotRequired[str],
+})
+
+ShareRequest = TypedDict("ShareRequest", {
+    "group": NotRequired[str],
+    "name": NotRequired[str],
+    "role": str,
+})
+
+SharesAnswer = TypedDict("SharesAnswer", {
+    "next": NotRequired[str],
+    "shares": list[ListedShare],
+    "stale": bool,
+})
+
+SignInAnswer = TypedDict("SignInAnswer", {
+    "credential": str,
+})
+
+SignOnAnswer = TypedDict("SignOnAnswer", {
+    "offered": bool,
+})
+
+SiteRequest = TypedDict("SiteRequest", {
+    "site": str,
+})
+
+SliceAnswer = TypedDict("SliceAnswer", {
+    "length": int,
+    "slice": Slice,
+    "stale": bool,
+    "staleness_ms": int,
+    "version": str,
+})
+
+SpendRow = TypedDict("SpendRow", {
+    "agent": NotRequired[str],
+    "charges": int,
+    "day": str,
+    "declared": int,
+    "doc": NotRequired[str],
+    "measured": int,
+    "model": NotRequired[str],
+    "tokens": int,
+})
+
+SpendAnswer = TypedDict("SpendAnswer", {
+    "days": list[str],
+    "next": NotRequired[str],
+    "rows": list[SpendRow],
+    "stale": bool,
+})
+
+Spender = TypedDict("Spender", {
+    "name": str,
+    "spent": int,
+})
+
+SpreadAnswer = TypedDict("SpreadAnswer", {
+    "confirmed": bool,
+    "waiting": list[str],
+})
+
+Status = TypedDict("Status", {
+    "awaited": NotRequired[list[AwaitedNode]],
+    "backfilled": bool,
+    "clocks": NotRequired[list[str]],
+    "disk": DiskStatus,
+    "format": FormatStatus,
+    "full_copy_in_seconds": NotRequired[int],
+    "memory": MemoryStatus,
+    "node": str,
+    "nodes": list[NodeStatus],
+    "ready": bool,
+    "restores": NotRequired[list[str]],
+    "serving": str,
+    "shards": list[ShardStatus],
+    "site": str,
+    "sites": list[str],
+    "waiting": NotRequired[list[str]],
+})
+
+StructureAck = TypedDict("StructureAck", {
+    "current": NotRequired[Wording],
+    "day": NotRequired[str],
+    "dropped": NotRequired[list[Dropped]],
+    "duplicate": bool,
+    "id": str,
+    "overlap": NotRequired[bool],
+    "owner": NotRequired[str],
+    "state": str,
+    "to_check": NotRequired[int],
+    "tokens": NotRequired[int],
+    "version": str,
+})
+
+StructureAnswer = TypedDict("StructureAnswer", {
+    "length": int,
+    "next": NotRequired[int],
+    "paragraphs": list[ParagraphView],
+    "stale": bool,
+    "staleness_ms": int,
+    "structured": bool,
+    "tables": NotRequired[dict[str, Any]],
+    "version": str,
+    "word": bool,
+})
+
+StyleView = TypedDict("StyleView", {
+    "id": str,
+    "kind": str,
+    "name": str,
+    "paragraph": NotRequired[dict[str, Any]],
+    "text": NotRequired[dict[str, Any]],
+})
+
+StylesAnswer = TypedDict("StylesAnswer", {
+    "default_style": str,
+    "kept": list[KeptCatalog],
+    "length": int,
+    "lists": list[ListView],
+    "stale": bool,
+    "staleness_ms": int,
+    "styles": list[StyleView],
+    "version": str,
+    "word": bool,
+})
+
+SuggestionsAnswer = TypedDict("SuggestionsAnswer", {
+    "next": NotRequired[str],
+    "stale": bool,
+    "staleness_ms": int,
+    "suggestions": list[Suggestion],
+    "version": str,
+})
+
+TitleAnswer = TypedDict("TitleAnswer", {
+    "version": str,
+})
+
+TitleRequest = TypedDict("TitleRequest", {
+    "author": NotRequired[str],
+    "title": str,
+})
+
+ToCheckAnswer = TypedDict("ToCheckAnswer", {
+    "items": list[ItemToCheck],
+    "next": NotRequired[str],
+    "stale": bool,
+    "staleness_ms": int,
+    "version": str,
+})
+
+TurnReply = TypedDict("TurnReply", {
+    "by": str,
+    "comments": int,
+    "id": str,
+    "suggestions": int,
+    "time": str,
+    "untracked": int,
+})
+
+Turn = TypedDict("Turn", {
+    "against": str,
+    "as": str,
+    "by": str,
+    "id": str,
+    "replies": list[TurnReply],
+    "time": str,
+    "version": str,
+})
+
+TurnAnswer = TypedDict("TurnAnswer", {
+    "id": str,
+    "version": str,
+})
+
+TurnRequest = TypedDict("TurnRequest", {
+    "against": NotRequired[str],
+    "as": NotRequired[str],
+    "author": NotRequired[str],
+    "force": NotRequired[bool],
+    "id": str,
+    "version": NotRequired[str],
+})
+
+TurnsAnswer = TypedDict("TurnsAnswer", {
+    "imported": bool,
+    "needs_against": bool,
+    "next": NotRequired[str],
+    "turns": list[Turn],
+})
+
+UsageAnswer = TypedDict("UsageAnswer", {
+    "agents": list[Spender],
+    "day": str,
+    "held": int,
+    "limit": int,
+    "overrun": NotRequired[int],
+    "owed": NotRequired[int],
+    "sites": list[Spender],
+    "spent": int,
+    "stale": bool,
+    "unrecovered": NotRequired[int],
+})
+
+VersionsAnswer = TypedDict("VersionsAnswer", {
+    "stale": bool,
+    "versions": list[Dated],
+})
+
+WallRequest = TypedDict("WallRequest", {
+    "docs": list[str],
+    "groups": NotRequired[list[str]],
+    "names": NotRequired[list[str]],
+    "reason": NotRequired[str],
+})
+
+WallsAnswer = TypedDict("WallsAnswer", {
+    "next": NotRequired[str],
+    "stale": bool,
+    "walls": list[ListedWall],
 })
 
 

@@ -1,0 +1,89 @@
+package api
+
+import (
+	"go/ast"
+	"go/importer"
+	goparser "go/parser"
+	"go/token"
+	"go/types"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"quillmesh.dev/quillmesh/internal/check/apigen"
+	"quillmesh.dev/quillmesh/internal/check/generated"
+)
+
+func derivedFiles(t *testing.T, features []feature) map[string][]byte {
+	description, err := json.Marshal(describe(features), json.Deterministic(true), jsontext.WithIndent(" "))
+	if err != nil {
+		t.Fatal(err)
+	}
+	files, err := apigen.Files(description)
+	if err != nil {
+		t.Fatal(err)
+	}
+	files["docs/openapi.json"] = append(description, '\n')
+	return files
+}
+
+func TestGeneratedClientTypesAndReferenceAreCurrent(t *testing.T) {
+	for path, content := range derivedFiles(t, newServer(t.Context(), newFakeNode(), Options{}).features()) {
+		generated.Want(t, path, content)
+	}
+}
+
+func TestANewRouteNeedsNoHandWrittenType(t *testing.T) {
+	type invoiceLine struct {
+		MatterID string `json:"matter_id" jsonschema:"whose work it was"`
+		Cost     *int64 `json:"cost,omitzero"`
+	}
+	type invoiceRequest struct {
+		Since time.Time `json:"since"`
+	}
+	type invoiceAnswer struct {
+		Lines []invoiceLine `json:"lines"`
+	}
+	added := route{pattern: "POST /v1/invoices", needs: toAdminister, id: "invoice", summary: "Draw up an invoice",
+		request: invoiceRequest{}, answer: invoiceAnswer{}}
+	files := derivedFiles(t, append(newServer(t.Context(), newFakeNode(), Options{}).features(), feature{"Billing", []route{added}}))
+
+	for path, declarations := range map[string][]string{
+		"web/src/client/rest.ts": {
+			"export interface InvoiceRequest { since: string; }", "export interface InvoiceAnswer { lines: InvoiceLine[]; }",
+			"export interface InvoiceLine { cost?: number; /** whose work it was */ matter_id: string; }",
+		},
+		"clients/python/src/quillmesh/api.py": {
+			`InvoiceRequest = TypedDict("InvoiceRequest", { "since": str, })`,
+			`InvoiceLine = TypedDict("InvoiceLine", { "cost": NotRequired[int], "matter_id": str, }) ` +
+				`InvoiceAnswer = TypedDict("InvoiceAnswer", { "lines": list[InvoiceLine], })`,
+		},
+		"docs/reference.md": {
+			"## Billing ### `POST /v1/invoices` Draw up an invoice. - Roles: administrator - Body: [InvoiceRequest](#invoicerequest)",
+			"| **`matter_id`** | string | whose work it was |",
+		},
+	} {
+		for _, declaration := range declarations {
+			if !strings.Contains(strings.Join(strings.Fields(string(files[path])), " "), declaration) {
+				t.Errorf("%s lacks %s", path, declaration)
+			}
+		}
+	}
+
+	const use = `
+var (
+	_        = InvoiceRequest{Since: time.Now()}
+	_ *int64 = InvoiceAnswer{Lines: []InvoiceLine{{MatterID: "acme"}}}.Lines[0].Cost
+)`
+	positions := token.NewFileSet()
+	source, err := goparser.ParseFile(positions, "types.go", string(files["client/rest/types.go"])+use, 0)
+	if err == nil {
+		_, err = (&types.Config{Importer: importer.Default()}).Check("rest", positions, []*ast.File{source}, nil)
+	}
+	if err != nil {
+		t.Errorf("the Go client's types: %v", err)
+	}
+}
