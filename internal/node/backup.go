@@ -78,7 +78,7 @@ func (n *Node) awaitAuditLog(ctx context.Context) error {
 
 // archive has the nodes take turns, so that no copy is left unread for long. It ends with the given page.
 func (n *Node) archive(ctx context.Context, parts []Part[uint64], page store.Page, w io.Writer) error {
-	archive, err := store.NewArchive(w)
+	archive, err := store.NewArchive(w, n.Format())
 	for open := parts; len(open) > 0 && err == nil; open = open[1:] {
 		var last bool
 		last, err = n.archivePage(ctx, archive, open[0].Node, open[0].Answer)

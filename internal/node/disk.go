@@ -61,6 +61,7 @@ type disk struct {
 
 // contents is what a node finds on its disk as it starts.
 type contents struct {
+	format   wire.Format
 	table    *placement.Table
 	copies   placement.Set           // the shards that have data
 	states   [mesh.Shards]view.State // of those
@@ -89,11 +90,9 @@ func loadDisk(config Config, readMore func(kv.Disk) error) (*disk, contents, err
 func (d *disk) Close() error { return errors.Join(d.Store.Close(), d.seal.Close()) }
 
 func (d *disk) read(config Config) (found contents, err error) {
-	format, err := d.Format()
-	if err != nil {
+	if found.format, err = d.Format(); err != nil {
 		return found, err
 	}
-	wire.TurnOn(format)
 	found.hadDisk = store.WasSetAside(config.Dir)
 	if found.runs, err = d.Get(keyPulse); err != nil {
 		return found, err

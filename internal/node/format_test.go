@@ -23,7 +23,7 @@ func TestAnotherFormatIsRefusedOnDiskAndOnTheWire(t *testing.T) {
 	n, other := cluster.Nodes[2], cluster.Nodes[0]
 	n.Kill()
 
-	ours, theirs := filepath.Join(n.Data, "store", "format-"+strconv.Itoa(wire.BaseFormat)), filepath.Join(n.Data, "store", "format-999")
+	ours, theirs := filepath.Join(n.Data, "store", "format-"+strconv.Itoa(wire.NewestFormat)), filepath.Join(n.Data, "store", "format-999")
 	must(t, os.Rename(ours, theirs))
 	must(t, n.Start())
 	eventually(t, func() error { return complain(n.State() != lab.Crashed, "it still runs") })

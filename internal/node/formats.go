@@ -18,6 +18,7 @@ import (
 // A newer format is turned on by three rules, which internal/check/model/formats models:
 //
 //  1. The first node turns it on at an operator's command, once every node has answered that it reads it.
+//     The founders of a new cluster need no command.
 //  2. A node stamps its store with a format before it writes or sends anything in it.
 //  3. Every message is labelled with its sender's format. The receiver turns that on before it reads the message, or stops if it cannot.
 
@@ -43,13 +44,13 @@ type formatAnswer struct {
 
 // TurnOnFormat has the whole cluster write a format from now on. It returns once every node has that on its disk.
 func (n *Node) TurnOnFormat(ctx context.Context, format int) error {
-	if on := wire.FormatOn(); format < on {
+	if on := int(n.Format()); format < on {
 		return problem.New(problem.BadRequest, "format %d is on, and a cluster cannot go back to %d", on, format)
 	}
-	if heldBy := n.askAboutFormat(ctx, format); len(heldBy) > 0 && format > wire.FormatOn() {
+	if heldBy := n.askAboutFormat(ctx, format); len(heldBy) > 0 && format > int(n.Format()) {
 		return problem.New(problem.BadRequest, "format %d stays off until every node is running, and reads it: %s", format, strings.Join(heldBy, "; "))
 	}
-	if !n.turnOn(format) {
+	if !n.turnOn(wire.Format(format)) {
 		return problem.New(problem.Recovering, "this node could not save format %d, and is stopping: send the same request to another", format)
 	}
 	// The question now has the new label, so whoever answers has turned the format on.
@@ -104,24 +105,45 @@ func obstaclesTo(format int, reads map[string]int) (reasons []string) {
 	return reasons
 }
 
+// expectNewestFormat is called when this node is about to found a shard. Another founder may be first to turn the format on.
+func (n *Node) expectNewestFormat() {
+	if n.allHeardReadNewest() {
+		n.gate.proposed.Store(wire.NewestFormat)
+	}
+}
+
+// startAtNewestFormat is called when it has founded one, before it counts as ready.
+// A blank store cannot start there, since it may be about to join a cluster that is still being upgraded.
+func (n *Node) startAtNewestFormat() {
+	if n.allHeardReadNewest() {
+		n.turnOn(wire.NewestFormat)
+	}
+}
+
+func (n *Node) allHeardReadNewest() bool {
+	return !slices.ContainsFunc(n.directory.Peers(), func(p *directory.Peer) bool {
+		return p.HasAnswered() && p.News().ReadsFormat < wire.NewestFormat
+	})
+}
+
 // admitNewer reports whether a message may be read, whose label is newer than the format that is on here.
 // A node on another cluster's disk must not change this one's format. So a label counts only if it was
 // proposed, or is on a pong, which names its cluster. Pings and pongs are the same in every format.
-func (n *Node) admitNewer(topic peer.Topic, format int, payload []byte) bool {
+func (n *Node) admitNewer(topic peer.Topic, format wire.Format, payload []byte) bool {
 	switch {
 	case topic == topicPing, topic == topicPong && !n.directory.IsOwnClusters(payload):
 		return true
-	case topic == topicPong, format == int(n.gate.proposed.Load()):
+	case topic == topicPong, format == wire.Format(n.gate.proposed.Load()):
 		return n.turnOn(format)
 	}
 	return false
 }
 
 // turnOn ends the node if it fails.
-func (n *Node) turnOn(format int) (ok bool) {
+func (n *Node) turnOn(format wire.Format) (ok bool) {
 	n.gate.turning.Lock()
 	defer n.gate.turning.Unlock()
-	if format <= wire.FormatOn() {
+	if format <= n.Format() {
 		return true
 	}
 	if format > wire.NewestFormat {
@@ -133,13 +155,13 @@ func (n *Node) turnOn(format int) (ok bool) {
 		n.end(fmt.Errorf("cannot record format %d on the disk: %w", format, err))
 		return false
 	}
-	wire.TurnOn(format)
+	n.format.TurnOn(format)
 	slog.Info("turned a format on", "format", format)
 	return true
 }
 
-func describeFormat(nodes []NodeStatus) FormatStatus {
-	s, reads := FormatStatus{On: wire.FormatOn()}, map[string]int{}
+func (n *Node) describeFormat(nodes []NodeStatus) FormatStatus {
+	s, reads := FormatStatus{On: int(n.Format())}, map[string]int{}
 	for _, node := range nodes {
 		id := node.Site + "/" + node.Node
 		s.Newest, reads[id] = max(s.Newest, node.ReadsFormat), 0

@@ -48,7 +48,7 @@ func (n *Node) connect(listener net.Listener) (err error) {
 	}
 	settings := n.config.settings()
 	settings["format"] = strconv.Itoa(wire.BaseFormat) // Earlier builds know no labels, so they are refused here.
-	n.links.policy = n.policy
+	n.links.policy, n.links.format = n.policy, n.format
 	n.links.Mesh, err = peer.New(peer.Config{
 		Self: n.config.Self.String(), Listener: listener, Peers: addresses, TLS: n.config.TLS, Settings: settings,
 		Admit:       func(id string) bool { return n.directory.Admit(id) != nil },
@@ -122,7 +122,7 @@ func (n *Node) receive(from string, stamped peer.Topic, payload []byte) {
 		return
 	}
 	topic, format, stamp := splitStamp(stamped)
-	if format > wire.FormatOn() && !n.admitNewer(topic, format, payload) {
+	if format > n.Format() && !n.admitNewer(topic, format, payload) {
 		return
 	}
 	// Lists are compared only with a node that has answered a probe, so its first answer cannot wait for that.

@@ -88,6 +88,7 @@ func Start(config Config, attach func(*Runtime)) (*Node, error) {
 	n.copies.open = map[uint64]*openCopy{}
 	n.budget = newBudget(config.Memory, func() time.Duration { return time.Since(n.clock.started) })
 	n.shared = replica.NewShared(n.budget.documents, precedence.NewNode(site, rand.Uint64()|1, n.clock.Now()), n.budget.replicas)
+	n.format = &n.shared.Format
 	n.life, n.end = context.WithCancelCause(context.Background())
 	n.calls = rpc.New(n.life, func(to string, message []byte) { n.links.Send(to, topicCall, message) }, n.serve)
 
@@ -104,12 +105,14 @@ func Start(config Config, attach func(*Runtime)) (*Node, error) {
 	if err := errors.Join(n.disk.takeSeal(config.Dir), n.disk.locate(config, &found)); err != nil {
 		return nil, errors.Join(err, listener.Close(), n.disk.Close())
 	}
+	n.format.TurnOn(found.format)
 	n.clock.gate.RecallRuns(found.runs)
 	n.directory = directory.New(directory.Config{
 		Cluster: config.Cluster, Self: config.Self, Build: config.Build, Run: rand.Uint64() | 1, Table: found.table, HadDisk: found.hadDisk,
 		Flags: config.flags(),
 	}, directoryIO{n.clock, n})
-	n.replicas = reconciler.New(reconciler.Config{Directory: n.directory, Copies: found.copies, States: found.states, Log: slog.Default()}, reconcilerIO{n.clock, n})
+	n.replicas = reconciler.New(reconciler.Config{Directory: n.directory, Copies: found.copies, States: found.states, Log: slog.Default(),
+		Founding: n.expectNewestFormat, Founded: n.startAtNewestFormat}, reconcilerIO{n.clock, n})
 	n.disk.OnDamagedValue(n.noteDamagedValue)
 	n.prober = newProber(n.directory, n.calls.NoteLate)
 	if err := n.connect(listener); err != nil {

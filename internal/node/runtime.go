@@ -15,6 +15,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/node/policy"
 	"quillmesh.dev/quillmesh/internal/node/reconciler"
 	"quillmesh.dev/quillmesh/internal/node/rpc"
+	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 // Runtime is all that operations may use of a node: running a Method at the node that hosts a shard, asking this node's own replicas,
@@ -29,6 +30,7 @@ type Runtime struct {
 	stopping  atomic.Bool
 	loopPulse pulse
 
+	format   *wire.Switch
 	clock    *clock
 	links    stampingLinks
 	calls    *rpc.Exchange
@@ -57,6 +59,9 @@ func (n *Runtime) Life() context.Context { return n.life }
 
 // Go runs work that must end with Life. The node waits for it before it closes its disk.
 func (n *Runtime) Go(work func()) { n.workers.Go(work) }
+
+// Format is the one that is on at this node. An operation that stores anything newer than the base must Require it.
+func (n *Runtime) Format() wire.Format { return n.format.On() }
 
 // Secure reports whether clients need credentials.
 func (n *Runtime) Secure() bool { return n.config.TLS != nil }

@@ -11,6 +11,7 @@ import (
 type stampingLinks struct {
 	*peer.Mesh
 	policy *policy.List
+	format *wire.Switch
 }
 
 func (l stampingLinks) Send(to string, topic peer.Topic, message []byte) {
@@ -27,7 +28,7 @@ func (l stampingLinks) SendCopy(to string, topic peer.Topic, about peer.Copy, me
 
 // stamped exempts only the topics that it names, so a new one is safe.
 func (l stampingLinks) stamped(topic peer.Topic) peer.Topic {
-	labelled := topic | peer.Topic(wire.FormatOn()-wire.BaseFormat)<<topicBits
+	labelled := topic | peer.Topic(l.format.On()-wire.BaseFormat)<<topicBits
 	switch topic {
 	case topicPing, topicGroup, topicProcessEnded: // They tell only of nodes.
 		return labelled
@@ -49,7 +50,7 @@ const (
 
 const _ = uint(1<<labelBits - 1 - (wire.NewestFormat - wire.BaseFormat)) // The label must fit.
 
-func splitStamp(stamped peer.Topic) (topic peer.Topic, format int, stamp policy.Stamp) {
-	label := int(stamped >> topicBits & (1<<labelBits - 1))
+func splitStamp(stamped peer.Topic) (topic peer.Topic, format wire.Format, stamp policy.Stamp) {
+	label := wire.Format(stamped >> topicBits & (1<<labelBits - 1))
 	return stamped & (1<<topicBits - 1), wire.BaseFormat + label, policy.Stamp(stamped >> (topicBits + labelBits))
 }

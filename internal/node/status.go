@@ -107,7 +107,7 @@ func (n *Node) Status(ctx context.Context) Status {
 	s := Status{Site: n.Site(), Node: n.Name(), Ready: n.CaughtUp(), Sites: n.sites, Nodes: n.describeNodes(layout), Backfilled: n.audit.Current()}
 	s.Memory, s.Disk = n.budget.describeMemory(), n.budget.describeDisk()
 	s.Memory.Warning = describeUnequalMemory(s.Nodes, s.Memory.LeastBudgetBytes)
-	s.Format = describeFormat(s.Nodes)
+	s.Format = n.describeFormat(s.Nodes)
 	s.Clocks = describeClocks(n.clockOffsets())
 	for shard := range placement.All.Each() {
 		s.Shards = append(s.Shards, n.describeAbsent(shard, layout))

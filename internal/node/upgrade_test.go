@@ -3,7 +3,6 @@ package node_test
 import (
 	"cmp"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -11,7 +10,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 
 	"quillmesh.dev/quillmesh/client"
@@ -74,42 +72,11 @@ var laterChanges = []struct{ file, from, to string }{
 	// A new row on the disk.
 	{"internal/core/replica/persist.go", "var batch kv.Batch", "var batch kv.Batch\n batch.Set(append(Prefix(r.config.Shard), '~'), " + laterField + ")"},
 
-	// A new format, in which every entry of a log has another first byte, and the rest backwards.
+	// A newer format, which stays off.
 	{"internal/wire/format.go", "NewestFormat = ", "NewestFormat = 1 + "},
-	{"internal/core/entry/entry.go", "func (e *Entry) Encode() []byte {", `func (e *Entry) Encode() []byte {
-			if wire.FormatOn() < wire.NewestFormat {
-				return e.encodeAsBefore()
-			}
-			return append([]byte(laterMark), backwards(e.encodeAsBefore())...)
-		}
-		const laterMark = "` + laterMark + `"
-		func backwards(data []byte) (turned []byte) {
-			for i := range data {
-				turned = append(turned, data[len(data)-1-i])
-			}
-			return turned
-		}
-		func (e *Entry) encodeAsBefore() []byte {`},
-	{"internal/core/entry/entry.go", "data []byte) (*Entry, error) {", `data []byte) (*Entry, error) {
-		if len(data) > len(laterMark) && data[0] == laterMark[0] {
-			if wire.FormatOn() < wire.NewestFormat {
-				panic("an entry of the new format came before that was on")
-			}
-			data = backwards(data[len(laterMark):])
-		}`},
 }
 
-const (
-	laterFormat = wire.NewestFormat + 1
-	laterMark   = "~laterformat~"
-)
-
-// building has the second test find the first one's work in the compiler's cache.
-var building sync.Mutex
-
 func buildLater(t *testing.T) string {
-	building.Lock()
-	defer building.Unlock()
 	root, err := filepath.Abs(filepath.Join("..", ".."))
 	must(t, err)
 	sources := map[string]string{}
@@ -169,21 +136,23 @@ func TestRollingUpgradeAndDowngradeUnderLoad(t *testing.T) {
 
 func TestNewFormatIsTurnedOnUnderLoadOnceEveryNodeReadsIt(t *testing.T) {
 	t.Parallel()
-	later := buildLater(t)
-	cluster := labtest.Start(t, sized(t, 2, 1, 1))
-	this, first, last := cluster.Nodes[0].Binary, cluster.Nodes[0], cluster.Nodes[2]
+	released, later := labtest.Released(t), labtest.Extending(t)
+	config := sized(t, 2, 1, 1)
+	config.Binary = released
+	cluster := labtest.Start(t, config)
+	first, last := cluster.Nodes[0], cluster.Nodes[2]
 	r := reside(t, cluster)
-	turnOn := func() error { return connect(t, first).TurnOnFormat(within(t, patience), laterFormat) }
+	turnOn := func() error { return connect(t, first).TurnOnFormat(within(t, patience), wire.NewestFormat) }
 	isHeldBy := func(reason string) {
 		t.Helper()
 		if err := turnOn(); client.Code(err) != "bad_request" || !strings.Contains(err.Error(), reason) {
 			t.Fatalf("%s, and the command gave %v", reason, err)
 		}
-		awaitFormat(t, first, node.FormatStatus{On: wire.BaseFormat, Newest: laterFormat, HeldBy: []string{reason}})
+		awaitFormat(t, first, node.FormatStatus{On: labtest.ReleasedFormat, Newest: wire.NewestFormat, HeldBy: []string{reason}})
 	}
 
 	r.roll(cluster.Except(lab.Group{last}), later)
-	isHeldBy(fmt.Sprint(last, " reads only up to format ", wire.NewestFormat))
+	isHeldBy(fmt.Sprint(last, " reads only up to format ", labtest.ReleasedFormat))
 	r.roll(lab.Group{last}, later)
 	r.stopNode(last)
 	isHeldBy(fmt.Sprint(last, " is not answering"))
@@ -191,9 +160,9 @@ func TestNewFormatIsTurnedOnUnderLoadOnceEveryNodeReadsIt(t *testing.T) {
 		t.Error("the new format was written before it was on")
 	}
 	must(t, last.SaveDisk("before"))
-	r.startNode(last, this) // A command that was refused leaves the way back open.
+	r.startNode(last, released) // A command that was refused leaves the way back open.
 	r.roll(lab.Group{last}, later)
-	awaitFormat(t, first, node.FormatStatus{On: wire.BaseFormat, Newest: laterFormat})
+	awaitFormat(t, first, node.FormatStatus{On: labtest.ReleasedFormat, Newest: wire.NewestFormat})
 
 	must(t, turnOn())
 	for _, n := range cluster.Nodes {
@@ -207,10 +176,10 @@ func TestNewFormatIsTurnedOnUnderLoadOnceEveryNodeReadsIt(t *testing.T) {
 
 	stopsAndSays := func(why string) {
 		t.Helper()
-		last.Binary = this
+		last.Binary = released
 		must(t, last.Start())
 		eventually(t, func() error { return complain(last.State() != lab.Crashed, "the older build still runs") })
-		if said := last.LogTail(1); !strings.Contains(said, fmt.Sprint(why, laterFormat)) {
+		if said := last.LogTail(1); !strings.Contains(said, fmt.Sprint(why, wire.NewestFormat)) {
 			t.Fatalf("the older build said %q", said)
 		}
 	}
@@ -228,25 +197,56 @@ func TestNewFormatIsTurnedOnUnderLoadOnceEveryNodeReadsIt(t *testing.T) {
 
 	// A backup has the format too, and so does a cluster that starts again.
 	backup := r.api.Want(http.StatusOK, r.api.Do(last, "", "GET /v1/admin/disk", ""))
-	if err := node.RestoreDisk(t.TempDir(), strings.NewReader(backup.Body)); !errors.Is(err, store.ErrOtherFormat) {
-		t.Errorf("the older build was given a backup in the new format, and said %v", err)
+	file := filepath.Join(t.TempDir(), "backup.tar.zst")
+	must(t, os.WriteFile(file, []byte(backup.Body), 0o600))
+	said, err := exec.Command(released, "disk", "restore", file, t.TempDir()).CombinedOutput()
+	if err == nil || !strings.Contains(string(said), store.ErrOtherFormat.Error()) {
+		t.Errorf("the older build was given a backup in the new format, and said %v: %s", err, said)
 	}
 	must(t, cluster.Nodes.Stop())
 	must(t, first.Start())
-	awaitFormat(t, first, node.FormatStatus{On: laterFormat, Newest: laterFormat})
+	awaitFormat(t, first, node.FormatStatus{On: wire.NewestFormat, Newest: wire.NewestFormat})
 
 	// One of its disks does not turn the format on in another cluster.
-	config := sized(t, 1, 1, 1)
-	config.Binary = later
+	config = sized(t, 1, 1, 1)
+	config.Binary = released
 	other := labtest.New(t, config, last.Name)
 	must(t, other.Nodes.Start())
 	labtest.WaitReady(t, other.Nodes)
+	for _, n := range other.Nodes {
+		must(t, n.Stop())
+		n.Binary = later
+		must(t, n.Start())
+		labtest.WaitReady(t, lab.Group{n})
+	}
 	stray := other.Nodes[2]
 	must(t, stray.Stop())
 	stray.Data = last.Data
 	must(t, stray.Start())
 	eventually(t, func() error { return complain(stray.State() != lab.Crashed, "it runs on another cluster's disk") })
-	awaitFormat(t, other.Nodes[0], node.FormatStatus{On: wire.BaseFormat, Newest: laterFormat, HeldBy: []string{fmt.Sprint(stray, " is not answering")}})
+	awaitFormat(t, other.Nodes[0], node.FormatStatus{On: labtest.ReleasedFormat, Newest: wire.NewestFormat, HeldBy: []string{fmt.Sprint(stray, " is not answering")}})
+}
+
+func TestANewClusterIsReadyOnlyInTheNewestFormat(t *testing.T) {
+	t.Parallel()
+	for _, n := range start(t, 2, 1, 1).Nodes {
+		checkLaterStamp(t, n.Data)
+		if on := statusOf(t, n).Format.On; on != wire.NewestFormat {
+			t.Errorf("%s is ready in format %d", n, on)
+		}
+	}
+}
+
+func TestAClusterThatIsFoundedWithAnOlderNodeKeepsItsFormat(t *testing.T) {
+	t.Parallel()
+	cluster := labtest.New(t, sized(t, 1, 1, 1))
+	older := cluster.Nodes[2]
+	older.Binary = labtest.Released(t)
+	must(t, cluster.Nodes.Start())
+	labtest.WaitReady(t, cluster.Nodes)
+	work(t, cluster).audit(cluster.Nodes)
+	heldBy := []string{fmt.Sprint(older, " reads only up to format ", labtest.ReleasedFormat)}
+	awaitFormat(t, cluster.Nodes[0], node.FormatStatus{On: labtest.ReleasedFormat, Newest: wire.NewestFormat, HeldBy: heldBy})
 }
 
 func awaitFormat(t *testing.T, n *lab.Node, want node.FormatStatus) {
@@ -259,13 +259,13 @@ func awaitFormat(t *testing.T, n *lab.Node, want node.FormatStatus) {
 
 func checkLaterStamp(t *testing.T, data string) {
 	t.Helper()
-	_, err := os.Stat(filepath.Join(data, "store", fmt.Sprint("format-", laterFormat)))
+	_, err := os.Stat(filepath.Join(data, "store", fmt.Sprint("format-", wire.NewestFormat)))
 	must(t, err)
 }
 
 func hasLaterEntries(t *testing.T, n *lab.Node) bool {
 	t.Helper()
-	found, err := residue.Search(n.Data, laterMark, 1)
+	found, err := residue.Search(n.Data, labtest.ExtensionMark, 1)
 	must(t, err)
 	return len(found) > 0
 }

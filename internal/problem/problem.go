@@ -28,6 +28,7 @@ const (
 	Unsettled       Code = "unsettled"
 	NotAReply       Code = "not_a_reply"
 	Changed         Code = "changed"
+	FormatOff       Code = "format_off"
 )
 
 // Codes beyond the contract's.

@@ -28,6 +28,7 @@ var statusOf = map[Code]int{
 	NameTaken:        409,
 	LegalHold:        409,
 	LimitTooLow:      409,
+	FormatOff:        409,
 	VersionTooOld:    410,
 	TooLarge:         413,
 	OutOfRange:       422,

@@ -1,20 +1,95 @@
 package wire
 
-import "sync/atomic"
+import (
+	"math"
+	"sync/atomic"
 
-// A format is the layout and meaning of all that a node keeps on disk or sends to another.
-// docs/formats.md says which changes need a new one.
-const (
-	// BaseFormat is that of a new store. Every later one is turned on while the cluster runs.
-	BaseFormat = 12
-	// NewestFormat is the last that this build reads. It can write any from BaseFormat to this.
-	NewestFormat = 12
+	"quillmesh.dev/quillmesh/internal/problem"
 )
 
-var formatsBeyondBase atomic.Int64
+// Format is the layout and meaning of all that a node keeps on disk or sends to another.
+// docs/formats.md says which changes need a new one.
+type Format int
 
-// FormatOn is the format that this process writes. An encoder must ask before it writes anything newer than BaseFormat.
-func FormatOn() int { return BaseFormat + int(formatsBeyondBase.Load()) }
+const (
+	// BaseFormat is that of a blank store. Every later one is turned on while the cluster runs.
+	BaseFormat = 12
+	// NewestFormat is the last that this build reads. It can write any from BaseFormat to this.
+	NewestFormat = 13
+	// never is the format of whatever names none, so that it cannot be written.
+	never = math.MaxInt32
+)
 
-// TurnOn is for the process's node, once its store has the format's stamp.
-func TurnOn(format int) { formatsBeyondBase.Store(int64(format - BaseFormat)) }
+// Feature is something that a build of BaseFormat cannot read, or would ignore.
+type Feature uint8
+
+const (
+	unnamed Feature = iota
+	// Base is all that BaseFormat has.
+	Base
+	// Extensions are the fields that entries, ops and dedup records keep in an Extension.
+	Extensions
+)
+
+// features is the one table of what each format turns on. A released format gets no more rows.
+var features = map[Feature]struct {
+	name   string // for the client that is refused
+	format Format
+}{
+	unnamed:    {"this", never},
+	Base:       {"this", BaseFormat},
+	Extensions: {"a new field of a stored record", 13},
+}
+
+// Format is the one that turns the feature on.
+func (f Feature) Format() Format {
+	if f == Base {
+		return BaseFormat // Every edit asks.
+	}
+	if row, ok := features[f]; ok {
+		return row.format
+	}
+	return never
+}
+
+// Has reports whether a feature may be written while this format is on.
+func (on Format) Has(f Feature) bool { return on >= f.Format() }
+
+// Require returns nil if the format has the feature, and otherwise the refusal for a client that asked for it.
+func (on Format) Require(f Feature) *problem.Error {
+	switch {
+	case on.Has(f):
+		return nil
+	case f.Format() == never:
+		return problem.New(problem.Internal, "no format can store this, so nothing was done: report it as a bug")
+	}
+	return problem.New(problem.FormatOff, `%s needs format %d, and format %d is on: `+
+		`ask the operator to run "quillmesh finish-upgrade %[2]d"`, features[f].name, f.Format(), on)
+}
+
+// Kinds says which feature each value of a stored enumeration belongs to.
+// A value that it leaves out is in no format, so a new one cannot be written until it is listed.
+type Kinds struct {
+	InBase int       // how many BaseFormat has. It is a number that never changes.
+	Later  []Feature // of the values after those, in order
+}
+
+// Feature is the one that a value belongs to.
+func (k Kinds) Feature(kind int) Feature {
+	switch {
+	case kind < k.InBase:
+		return Base
+	case kind-k.InBase < len(k.Later):
+		return k.Later[kind-k.InBase]
+	}
+	return unnamed
+}
+
+// Switch holds the format that is on at one node. It starts at BaseFormat, and is safe for concurrent use.
+type Switch struct{ beyondBase atomic.Int64 }
+
+// On is the format that the node may write.
+func (s *Switch) On() Format { return BaseFormat + Format(s.beyondBase.Load()) }
+
+// TurnOn is for the node, once its store has the format's stamp.
+func (s *Switch) TurnOn(format Format) { s.beyondBase.Store(int64(format - BaseFormat)) }

@@ -48,6 +48,7 @@ func (p *process) hasCopied() bool {
 
 // promote puts a learner in its site's place, with whatever the process there leaves it.
 func (w *World) promote(learner *process) {
+	learner.hearFormatOf(learner.site.process)
 	w.leave(learner.site)
 	w.register(learner)
 }

@@ -55,6 +55,9 @@ func (w *World) transmit(m message) {
 	if w.cuts[m.from.site.id][m.to.Site] > 0 || m.from.blind.Has(m.to.Site) || w.chance(w.loss) || w.intercept != nil && w.intercept(m) {
 		return
 	}
+	if w.setup.Upgrades {
+		m.arrive = w.labelled(m)
+	}
 	delay := standardDelay[m.from.site.id][m.to.Site] + w.detours[m.from.site.id][m.to.Site] + w.upTo(w.jitter)
 	if w.chance(w.strays) {
 		delay += w.spread(8 * time.Second)

@@ -95,6 +95,7 @@ func (w *World) launch(role **process, s *site, disk *disk) {
 	}
 	p.board.ExpectOnly(w.shards)
 	p.loop, p.shared = loop.New(p), p.newShared()
+	p.readStamp()
 	*role, w.processes = p, append(w.processes, p)
 	for _, shard := range w.shards {
 		p.open(shard)
@@ -118,6 +119,7 @@ func (p *process) open(shard mesh.Shard) {
 	r, err := replica.Open(replica.Config{
 		Site: p.site.id, Shard: shard, Disk: p.disk, Board: p.board, Shared: p.shared, Limit: p.w.setup.Limit,
 		Rand: rand.NewPCG(p.w.rand.Uint64(), 0), Tuning: p.w.setup.tuningAt(p.site.id), Learner: p.site.learner == p, Sealing: p.sealing(shard),
+		Extend: p.extend,
 	})
 	if err != nil {
 		p.w.failf("%s cannot open shard %d: %v", siteName(p.site.id), shard, err)

@@ -81,6 +81,9 @@ func (w *World) runPhases(seed uint64) {
 	if w.setup.Settings {
 		phases = append(phases, w.auditSettings, w.heal)
 	}
+	if w.setup.Upgrades {
+		phases = append(phases, w.auditFormats)
+	}
 	for _, phase := range append(phases, func() { w.audit(false) }) {
 		if w.failure == nil {
 			phase()

@@ -39,6 +39,7 @@ type World struct {
 	oracle
 	erasing
 	settings
+	upgrade
 
 	trace   io.Writer
 	failure error
@@ -63,6 +64,7 @@ type Setup struct {
 	Reviews   bool     // clients also propose, decide and comment
 	History   bool     // clients also read the history
 	Expires   bool     // IDs expire within the run
+	Upgrades  bool     // a newer format is turned on during the faults
 	Limit     int64
 	Period    time.Duration
 	Tuning    replica.Tuning

@@ -27,6 +27,8 @@ type Record struct {
 	Site    mesh.Site // whose log holds the entry
 	Seq     uint64    // and where
 	Op      pool.Op
+	// Extension must follow from the entry's own, or from its op's. It outlasts an erasure, so it must hold no words.
+	Extension wire.Extension
 	// Made is the version that the edit made, if every retry must be told just that. Its ID must not be a counted one.
 	Made *mesh.Vector
 	// Number is more than the count of edits in any base that a retry can have. It is zero if the ID and its content must be kept for ever.
@@ -200,6 +202,8 @@ const (
 	flagMade // since format 12, as are the next
 	flagNumber
 	flagForgotten
+	flagExtended // since format 13
+	allFlags     = 1<<iota - 1
 )
 
 func (r *Record) flags() (flags byte) {
@@ -214,6 +218,9 @@ func (r *Record) flags() (flags byte) {
 	}
 	if r.forgotten {
 		flags |= flagForgotten
+	}
+	if r.Extension != "" {
+		flags |= flagExtended
 	}
 	return flags
 }
@@ -238,6 +245,9 @@ func writeRecords(w *wire.Writer, records []*Record) {
 		if r.Number != 0 {
 			w.Int(int64(r.Number - previous.Number))
 		}
+		if r.Extension != "" {
+			w.Extension(r.Extension)
+		}
 		previous = r
 	}
 }
@@ -261,7 +271,7 @@ func (r *Record) readNext(rd *wire.Reader, readText func() string) {
 		r.Doc = readText()
 	}
 	r.ID, r.Content = readText(), rd.Fixed32()
-	flags := rd.Byte()
+	flags := rd.Below(allFlags + 1)
 	r.pays, r.forgotten, r.Op, r.Made = flags&flagPays != 0, flags&flagForgotten != 0, pool.DecodeOp(rd), nil
 	if flags&flagMade != 0 {
 		r.Made = new(rd.Vector())
@@ -270,5 +280,8 @@ func (r *Record) readNext(rd *wire.Reader, readText func() string) {
 		r.Number += uint64(rd.Int())
 	} else {
 		r.Number = 0
+	}
+	if r.Extension = ""; flags&flagExtended != 0 {
+		r.Extension = rd.Extension()
 	}
 }

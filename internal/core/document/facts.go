@@ -12,7 +12,8 @@ import (
 // They are no part of its body: no merge reads them, and they do not tell a retry from another edit. An empty one is absent.
 type Facts [factKinds]string
 
-// To add a kind, name it at the end of this list. One that may be large belongs in the body instead, as text.Edit.Before does.
+// To add a kind, name it at the end of this list, and in factFeatures.
+// One that may be large belongs in the body instead, as text.Edit.Before does.
 const (
 	// FactDeleted is all that the patches deleted, end to end: see Quote.
 	FactDeleted = iota
@@ -22,6 +23,19 @@ const (
 	FactTakesBack
 	factKinds
 )
+
+var factFeatures = wire.Kinds{InBase: 3}
+
+// Format is the first that has all these facts.
+func (f *Facts) Format() wire.Format {
+	format := wire.Format(wire.BaseFormat)
+	for kind := factFeatures.InBase; kind < factKinds; kind++ {
+		if f[kind] != "" {
+			format = max(format, factFeatures.Feature(kind).Format())
+		}
+	}
+	return format
+}
 
 func (f *Facts) write(w *wire.Writer) {
 	var present uint64

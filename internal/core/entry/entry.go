@@ -41,8 +41,12 @@ const (
 	kinds
 )
 
-// stamped is set in the first byte of an entry that has stamps. None has before format 12.
-const stamped = 0x40
+// These bits of an entry's first byte say what it has. The others are its kind.
+const (
+	stamped  = 0x40 // since format 12
+	extended = 0x80 // since format 13
+	kindBits = stamped - 1
+)
 
 // Entry is one step of one site's log.
 type Entry struct {
@@ -56,6 +60,8 @@ type Entry struct {
 	Setting  setting.Register
 	// Stamps order an entry that has an ID before or after a rival, at each other site.
 	Stamps precedence.Stamps
+	// Extension may hold words, so Redact drops it. What must outlast an erasure belongs in that of the Op.
+	Extension wire.Extension
 
 	// Of the view that it begins.
 	View     uint64
@@ -147,7 +153,7 @@ func Size(data []byte) int {
 }
 
 func decodeLarge(data []byte) *Entry {
-	if len(data) == 0 || Kind(data[0]&^stamped) != largeEdit {
+	if len(data) == 0 || Kind(data[0]&kindBits) != largeEdit {
 		return nil
 	}
 	e, err := Decode(0, data)
@@ -200,6 +206,10 @@ func (e *Entry) Encode() []byte {
 		w.Text(e.Edit.ID)
 		e.Setting.Write(&w)
 	}
+	if e.Extension != "" {
+		w[0] |= extended
+		w.Extension(e.Extension)
+	}
 	return w
 }
 
@@ -207,7 +217,7 @@ func (e *Entry) Encode() []byte {
 func Decode(site mesh.Site, data []byte) (*Entry, error) {
 	r := wire.NewReader(data)
 	first := r.Byte()
-	e := &Entry{Kind: Kind(first &^ stamped)}
+	e := &Entry{Kind: Kind(first & kindBits)}
 	if first&stamped != 0 {
 		for s := range e.Stamps {
 			e.Stamps[s] = precedence.Stamp(r.Uint())
@@ -232,6 +242,9 @@ func Decode(site mesh.Site, data []byte) (*Entry, error) {
 	case Set, Refuse:
 		e.Doc, e.Edit.ID, e.Setting = r.Text(), r.Text(), setting.ReadRegister(r)
 		e.Edit.Key = e.Setting.Tag
+	}
+	if first&extended != 0 {
+		e.Extension = r.Extension()
 	}
 	if e.Kind >= kinds || e.Kind == Begin && !e.Members.Has(site) || !utf8.ValidString(e.Doc) {
 		r.Fail()

@@ -30,6 +30,7 @@ func (a *Account) Encode(w *wire.Writer) {
 	b.lapsed.encode(w)
 	b.encodeEarlierDraws(w)
 	b.calendar.encodeFirstTakes(w)
+	b.encodeExtensions(w)
 }
 
 // Freeze returns a function that writes what Encode would write now. It may run on any
@@ -54,6 +55,7 @@ func (a *Account) Decode(r *wire.Reader) error {
 	openDay := decodeDrawn(r)
 	b.decodeFormat9(r)
 	b.decodeFirstTakes(r)
+	b.decodeExtensions(r)
 	if len(openDay) > 0 {
 		b.draws = append(b.draws, dayDraws{b.day, openDay})
 	}

@@ -29,6 +29,8 @@ type debt struct {
 	holder   holderRef
 	spender  Spender
 	model    modelRef
+
+	extension wire.Extension
 }
 
 // debts are a book's open debts. The trees are copied on write, so a clone is cheap.
@@ -105,7 +107,7 @@ func (b *book) applyToDebt(site mesh.Site, op Op) {
 		spent, owed, open = op.Tokens, -op.frees, false
 	}
 	if open && op.Tokens > 0 {
-		d.tokens, d.expires = op.Tokens, op.at
+		d.tokens, d.expires, d.extension = op.Tokens, op.at, op.Extension
 		b.addDebt(d)
 	}
 	b.debit(site, op, spent, owed)
@@ -119,7 +121,8 @@ func (b *book) applyToDebt(site mesh.Site, op Op) {
 
 // about returns an op that changes or pays the debt, on the debt's day.
 func (d *debt) about(kind opKind) Op {
-	return Op{kind: kind, Day: d.day, Tokens: d.tokens, hold: d.id, frees: d.tokens, spender: d.spender, model: d.model}
+	return Op{kind: kind, Day: d.day, Tokens: d.tokens, hold: d.id, frees: d.tokens, spender: d.spender, model: d.model,
+		Extension: d.extension}
 }
 
 // priceDebt prices a request that names a debt, which is nil if it is not open. Whatever comes too late then does nothing.

@@ -11,6 +11,7 @@ import (
 	"github.com/google/btree"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 // Hold is a reservation: tokens set aside for one edit.
@@ -90,6 +91,7 @@ type holdCopy struct {
 	keeper  mesh.Site // Only its agent's log may close or pass this copy.
 
 	discardAt int64 // Its expiry, or atOnce if it is not needed.
+	extension wire.Extension
 }
 
 const atOnce = math.MinInt64
@@ -140,7 +142,8 @@ func (h *holds) lapse() {
 
 // add records the copy that a site's op makes.
 func (h *holds) add(site mesh.Site, op Op) {
-	h.put(holdCopy{holdKey: holdKey{op.hold, site}, holder: op.holder, spender: op.spender, tokens: op.Tokens, expires: op.at, keeper: site, discardAt: op.at})
+	h.put(holdCopy{holdKey: holdKey{op.hold, site}, holder: op.holder, spender: op.spender, tokens: op.Tokens, expires: op.at, keeper: site, discardAt: op.at,
+		extension: op.Extension})
 	h.reschedule(op.hold)
 }
 

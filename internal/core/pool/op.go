@@ -13,13 +13,19 @@ type Op struct {
 	Day    Day
 	Tokens int64 // For a charge, the edit's cost.
 
-	kind  opKind
-	span  span      // give, take
-	peer  Address   // give: the beneficiary. take, claim: the giving shard, and the site it named. pass: the new keeper.
-	hold  string    // The ID of a hold or a debt. One of each may have the same ID, so the kind says which is meant.
-	copy  mesh.Site // The site that made the copy of the hold that is meant.
-	frees int64     // charge, release, discard: if that copy is this log's, its tokens, which return to this site's quota.
-	at    int64     // Unix ms. hold: the expiry. charge, release: when the hold's ID was closed.
+	// Extension stays with the hold or the debt that the op makes, and with its row of the ledger.
+	// Each op on a debt repeats the debt's. It outlasts an erasure, so it must hold no words.
+	Extension wire.Extension
+
+	hold  string // The ID of a hold or a debt. One of each may have the same ID, so the kind says which is meant.
+	frees int64  // charge, release, discard: if the copy is this log's, its tokens, which return to this site's quota.
+	at    int64  // Unix ms. hold: the expiry. charge, release: when the hold's ID was closed.
+
+	// The small fields stand together, so that they share one word.
+	kind opKind
+	span span      // give, take
+	peer Address   // give: the beneficiary. take, claim: the giving shard, and the site it named. pass: the new keeper.
+	copy mesh.Site // The site that made the copy of the hold that is meant.
 
 	// undraws is set where version 0.1 closed a hold. What it frees is then taken off the draws of the site that made it,
 	// and not of this one, since a site whose checkpoint had both ops keeps no trace of either.
@@ -142,7 +148,12 @@ func (op Op) ForNoOp() Op {
 
 // Encode takes one byte for the zero Op, and about 25 for a charge.
 func (op Op) Encode(w *wire.Writer) {
-	w.Byte(byte(op.kind))
+	if op.Extension == "" {
+		w.Byte(byte(op.kind))
+	} else {
+		w.Byte(byte(op.kind) | extendedOp)
+		w.Extension(op.Extension)
+	}
 	if op.kind == opNone {
 		return
 	}
@@ -207,7 +218,14 @@ func (op Op) copyByte() byte {
 
 // DecodeOp reads what Encode wrote. The caller checks r.Err.
 func DecodeOp(r *wire.Reader) (op Op) {
-	op.kind = opKind(r.Below(uint64(opKinds)))
+	first := r.Byte()
+	if op.kind = opKind(first &^ extendedOp); op.kind >= opKinds {
+		r.Fail()
+		return Op{}
+	}
+	if first&extendedOp != 0 {
+		op.Extension = r.Extension()
+	}
 	if op.kind == opNone {
 		return op
 	}

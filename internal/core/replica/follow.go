@@ -35,9 +35,10 @@ func (r *Replica) drainInbox() {
 
 // decodeReceived decodes a received entry, and reports whether it may join the log here, and so be voted for. A large edit may once its payload is on this disk.
 // An entry that this build cannot read never may, and holds up only its own site's log.
+// One whose format is off here counts as such: the store's stamp would let in a build that cannot read it.
 func (r *Replica) decodeReceived(site mesh.Site, data []byte) (e *entry.Entry, mayJoin bool) {
 	e, err := entry.Decode(site, data)
-	if err != nil {
+	if err != nil || e.Format() > r.config.Shared.Format.On() {
 		r.counters.Unreadable = r.counters.Unreadable.With(site)
 		return nil, false
 	}

@@ -37,6 +37,7 @@ import (
 var (
 	ErrFenced    = view.ErrFenced
 	ErrDamaged   = kv.ErrDamaged
+	ErrFormatOff = errors.New("an entry was about to be logged that other nodes may be unable to read")
 	ErrAbandoned = errors.New("this disk holds edits that the other two sites have given up, by an override or by going back to older disks. " +
 		"It may be the only copy of them, so do not delete it")
 )
@@ -61,6 +62,8 @@ type Config struct {
 	Secure               bool          // as for service.Config
 	Sealing              Sealing
 	Tuning               Tuning
+	// Extend is for the simulator, which stands in for a later build. It may add to each entry that this site logs.
+	Extend func(*entry.Entry)
 }
 
 // Replica is one incarnation, in the sense of package view.
@@ -164,6 +167,7 @@ func (r *Replica) assembleState() (err error) {
 		Start: r.startJob, Random: r.random, Fail: r.fail,
 		Patience: tuning.Patience, Retry: tuning.Retry, PayloadWait: tuning.PayloadWait, PayloadBytes: tuning.PayloadBytes, MaxWaiting: tuning.MaxUnapplied,
 		ErasureWait: tuning.ErasureWait, MaxOutdated: tuning.MaxOutdated, History: tuning.History, LoggedPayloads: r.loggedPayloads,
+		Format: &config.Shared.Format,
 	})
 	return err
 }

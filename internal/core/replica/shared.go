@@ -6,6 +6,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/precedence"
 	"quillmesh.dev/quillmesh/internal/core/transfer"
+	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 // Capacity is a node's room for what its replicas hold besides documents. A nil field sets no limit.
@@ -18,6 +19,7 @@ type Capacity struct {
 type Shared struct {
 	Capacity
 	Marks       *precedence.Node // which any goroutine may use
+	Format      wire.Switch      // likewise
 	documents   *document.Resources
 	transfers   transfer.Window
 	replay      checkpoint.ReplayBudget

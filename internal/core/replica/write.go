@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"fmt"
+
 	"quillmesh.dev/quillmesh/internal/core/entry"
 	"quillmesh.dev/quillmesh/internal/core/service"
 	"quillmesh.dev/quillmesh/internal/core/view"
@@ -68,6 +70,13 @@ var errAlone = problem.New(problem.Recovering, "this node has started and hears 
 
 // append adds an entry to this site's log, and debits it in the same step.
 func (r *Replica) append(e *entry.Entry) {
+	if r.config.Extend != nil {
+		r.config.Extend(e)
+	}
+	if on := r.config.Shared.Format.On(); e.Format() > on {
+		// Our own bug: the operation should have been refused. Nothing of this turn is written or sent.
+		r.fail(fmt.Errorf("%w: it has kind %d and needs format %d, and format %d is on", ErrFormatOff, e.Kind, e.Format(), on))
+	}
 	e.Seen = r.state.Applied()
 	if e.HasID() {
 		r.stamp(e)

@@ -20,6 +20,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/transfer"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/problem"
+	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 // Log is the replicated log, as a Service sees it.
@@ -75,6 +76,7 @@ type Config struct {
 	Shard     mesh.Shard
 	Secure    bool // authors are known by their credentials
 	Log       Log
+	Format    *wire.Switch
 	Board     *pool.Board
 	Resources *document.Resources
 	Payloads  *transfer.Payloads

@@ -23,6 +23,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/kv/kvtest"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/problem"
+	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 // rig is a Service on a log that commits whatever it is given, in the next turn.
@@ -81,7 +82,7 @@ func (r *rig) Awaits(such func(*entry.Entry) bool) bool { return r.AwaitsOwn(suc
 func newRig(t *testing.T, memory int) *rig {
 	r := &rig{t: t, serving: true, answers: map[any]Answer{}}
 	disk, resources := kvtest.NewDisk(), document.NewResources(memory, func() time.Duration { return 0 })
-	r.Service = New(Config{Log: r, Board: pool.NewBoard(0, 1000), Resources: resources, Start: r.jobs.Start, Patience: 3 * time.Second, ErasureWait: time.Second, PayloadBytes: 1 << 30, MaxWaiting: 100})
+	r.Service = New(Config{Log: r, Format: new(wire.Switch), Board: pool.NewBoard(0, 1000), Resources: resources, Start: r.jobs.Start, Patience: 3 * time.Second, ErasureWait: time.Second, PayloadBytes: 1 << 30, MaxWaiting: 100})
 	r.open(disk, resources)
 	return r
 }

@@ -70,6 +70,9 @@ func (get *Get) try(s *Service, c *call) *problem.Error {
 }
 
 func (set *Set) try(s *Service, c *call) *problem.Error {
+	if why := s.config.Format.On().Require(set.Kind.Feature()); why != nil {
+		return s.refuse(c, why)
+	}
 	edit := set.asEdit(s, c)
 	c.key = s.signer.key(edit, mesh.Vector{})
 	switch found, same, why := s.findDecision(c, set.Doc, edit.ID, c.key); {

@@ -1,7 +1,8 @@
 // Package setting names the values that are replaced as a whole, and keeps the version of each.
 //
 // A setting's changes are in one order, since only the deciding site logs them: see service.Set.
-// To add a setting, add a Kind, and give it a route. Its Value is then kept here, and is read with Registers.Get.
+// To add a setting, add a Kind, list it in kindFeatures, and give it a route. Its Value is then kept here, and is read
+// with Registers.Get.
 package setting
 
 import (
@@ -25,6 +26,12 @@ const (
 )
 
 var names = [kinds]string{"title", "budget", "legal hold", "limit", "retention"}
+
+// kindFeatures must list a new Kind before it can be logged, since an older build could not read that entry.
+var kindFeatures = wire.Kinds{InBase: 5}
+
+// Feature says which format has the kind.
+func (k Kind) Feature() wire.Feature { return kindFeatures.Feature(int(k)) }
 
 func (k Kind) String() string { return names[k] }
 

@@ -95,27 +95,20 @@ func built(t testing.TB, program string, tags []string) string {
 
 // build keeps its result in the module's .bin folder, so that the tests of all packages share one link step.
 func build(program string, tags []string) (string, error) {
-	goMod, err := exec.Command("go", "env", "GOMOD").Output()
+	root, err := moduleRoot()
 	if err != nil {
-		return "", fmt.Errorf("finding the module: %w", err)
+		return "", err
 	}
-	root := filepath.Dir(strings.TrimSpace(string(goMod)))
 	path := filepath.Join(root, ".bin", strings.Join(append([]string{program}, tags...), "-"))
 	// The runner of "make test" names the programs that it has built.
 	if slices.Contains(strings.Fields(os.Getenv("QUILLMESH_BUILT")), filepath.Base(path)) {
 		return path, nil
 	}
-	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
-		return "", err
-	}
-	lock, err := os.Create(path + ".lock")
+	unlock, err := lockBeside(path)
 	if err != nil {
 		return "", err
 	}
-	defer lock.Close()
-	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {
-		return "", err
-	}
+	defer unlock()
 	cmd := exec.Command("go", "build", "-buildvcs=false", "-o", path, "-tags", strings.Join(tags, ","),
 		fmt.Sprint("-race=", slices.Contains(tags, "race")), "./cmd/"+program)
 	cmd.Dir = root
@@ -123,4 +116,28 @@ func build(program string, tags []string) (string, error) {
 		return "", fmt.Errorf("building %s: %w\n%s", program, err, output)
 	}
 	return path, nil
+}
+
+func moduleRoot() (string, error) {
+	goMod, err := exec.Command("go", "env", "GOMOD").Output()
+	if err != nil {
+		return "", fmt.Errorf("finding the module: %w", err)
+	}
+	return filepath.Dir(strings.TrimSpace(string(goMod))), nil
+}
+
+// lockBeside waits until no other process is building the program at path.
+func lockBeside(path string) (unlock func() error, _ error) {
+	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+		return nil, err
+	}
+	lock, err := os.Create(path + ".lock")
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {
+		lock.Close()
+		return nil, err
+	}
+	return lock.Close, nil
 }

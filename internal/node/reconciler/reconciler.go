@@ -61,6 +61,9 @@ type Config struct {
 	Copies    placement.Set           // the shards that have data on the disk
 	States    [mesh.Shards]view.State // of those, as replica.StateOnDisk gives them
 	Log       *slog.Logger
+	// Founding is called before a replica is let found its shard, and Founded once it has, before the table says so.
+	// Either may be nil.
+	Founding, Founded func()
 }
 
 // Reconciler is one node's.
@@ -69,6 +72,8 @@ type Reconciler[R Replica] struct {
 	directory *directory.Directory
 	site      mesh.Site
 	startedAt mesh.Instant
+
+	founding, founded func()
 
 	// These belong to the goroutine that calls Step.
 	planner planner
@@ -92,6 +97,7 @@ type Reconciler[R Replica] struct {
 func New[R Replica](config Config, env Environment[R]) *Reconciler[R] {
 	d, now := config.Directory, env.Now()
 	r := &Reconciler[R]{env: env, directory: d, site: d.Site(), startedAt: now, copies: config.Copies}
+	r.founding, r.founded = config.Founding, config.Founded
 	r.planner = newPlanner(d, now, d.Layout().Table.Founded|config.Copies == 0, r.learnersState)
 	r.events = eventLog{log: config.Log, directory: d}
 	r.plan.Store(new([mesh.Shards]string))
@@ -109,6 +115,7 @@ func (r *Reconciler[R]) Step() (load float64) {
 	r.planner.survey(now, alive, r.willing(alive, now), kept, now < mesh.Instant(r.forcedUntil.Load()))
 	r.surveyOldCopies(kept, now)
 	r.planner.surveyOwn(r.joinedAndRefused())
+	r.reportFounding()
 	used := r.planner.learning() | r.directory.Layout().Mine
 	amended := r.directory.Amend(func(t *placement.Table) {
 		r.recordFoundings(t)
@@ -233,6 +240,20 @@ func (r *Reconciler[R]) joinedAndRefused() (joined, refused placement.Set) {
 		}
 	}
 	return joined, refused
+}
+
+// reportFounding looks for a replica that was let found its shard, and has opened it.
+func (r *Reconciler[R]) reportFounding() {
+	if r.founded == nil || !r.planner.startedEmpty {
+		return
+	}
+	for shard := range r.slots {
+		if slot := &r.slots[shard]; slot.mayFound {
+			if status, ok := slot.status(); ok && status.Open {
+				r.founded()
+			}
+		}
+	}
 }
 
 // recordFoundings notes in the table the shards that this node has seen open.

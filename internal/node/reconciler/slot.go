@@ -241,6 +241,9 @@ func (r *Reconciler[R]) instruct(shard mesh.Shard, layout *directory.Layout) {
 	}
 	if mayFound := slot.current && r.planner.mayFound(shard, layout); mayFound != slot.mayFound {
 		slot.mayFound = mayFound
+		if mayFound && r.founding != nil {
+			r.founding()
+		}
 		slot.run.replica.Do(func(r *replica.Replica) { r.MayFound(mayFound) })
 	}
 }

@@ -72,14 +72,14 @@ type Archive struct {
 	pages  int
 }
 
-// NewArchive writes nothing to w before the first page. Its rows must be of an earlier instant, since it takes the format that is on now.
-func NewArchive(w io.Writer) (*Archive, error) {
+// NewArchive writes nothing to w before the first page. The format must have been read after the instant of its rows.
+func NewArchive(w io.Writer, format wire.Format) (*Archive, error) {
 	packed, err := zstd.NewWriter(w, zstd.WithEncoderConcurrency(1), zstd.WithEncoderLevel(zstd.SpeedFastest))
 	if err != nil {
 		return nil, err
 	}
 	a := &Archive{packed: packed, files: tar.NewWriter(packed)}
-	return a, a.files.WriteHeader(&tar.Header{Name: stampOf(wire.FormatOn()), Mode: 0o600})
+	return a, a.files.WriteHeader(&tar.Header{Name: stampOf(format), Mode: 0o600})
 }
 
 func (a *Archive) Add(page Page) error {

@@ -154,7 +154,7 @@ func TestStoreInUseIsNotCalledDamaged(t *testing.T) {
 
 // Backup is what a node does with the stores of its site.
 func (s *Store) Backup(w io.Writer) error {
-	view, archive := s.BackupView(), must(NewArchive(w))
+	view, archive := s.BackupView(), must(NewArchive(w, must(s.Format())))
 	defer view.Close()
 	for left := []Span{Everything}; left != nil; {
 		page, rest, err := ReadPage(view, left)

@@ -20,11 +20,11 @@ var (
 	stamp      = stampOf(wire.BaseFormat)
 )
 
-func stampOf(format int) string { return stampPrefix + strconv.Itoa(format) }
+func stampOf(format wire.Format) string { return stampPrefix + strconv.Itoa(int(format)) }
 
 // formatAmong finds the stamp of a format that this build can write. It returns 0 if there is none.
-func formatAmong(names []string) int {
-	for format := wire.NewestFormat; format >= wire.BaseFormat; format-- {
+func formatAmong(names []string) wire.Format {
+	for format := wire.Format(wire.NewestFormat); format >= wire.BaseFormat; format-- {
 		if slices.Contains(names, stampOf(format)) {
 			return format
 		}
@@ -33,13 +33,13 @@ func formatAmong(names []string) int {
 }
 
 // Format is the newest that anything in the store may have.
-func (s *Store) Format() (int, error) {
+func (s *Store) Format() (wire.Format, error) {
 	names, err := s.fs.List(s.root)
 	return formatAmong(names), err
 }
 
 // RaiseFormat durably keeps out the builds that do not read a format. Calls must not overlap.
-func (s *Store) RaiseFormat(to int) error {
+func (s *Store) RaiseFormat(to wire.Format) error {
 	from, err := s.Format()
 	if err != nil || from >= to {
 		return err

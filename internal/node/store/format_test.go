@@ -18,6 +18,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/prose"
 	"quillmesh.dev/quillmesh/internal/standin"
+	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 // -keep-sample keeps disks for later builds to be tested against. Off because it writes to testdata; turn it on for a release that closes a format.
@@ -208,6 +209,9 @@ func checkSample(t *testing.T, stamp string, fill func(*lab.Node)) {
 		_, err := api.Edit(ctx, "contract", client.Edit{ID: "agent:2", Base: doc.Version, Patches: []client.Patch{{Insert: "other"}}})
 		if client.Code(err) != client.IDReused {
 			t.Errorf("an ID that was used gets %v at %s", err, n)
+		}
+		if _, err := os.Stat(filepath.Join(rootIn(n.Data), stampOf(wire.BaseFormat))); err != nil {
+			t.Errorf("%s has left format %d without being told to: %v", n, wire.BaseFormat, err)
 		}
 		if said := n.LogTail(1000); strings.Contains(said, "damaged") { // and was refilled by a site that could read its own
 			t.Errorf("%s could not read its disk:\n%s", n, said)
