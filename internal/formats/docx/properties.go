@@ -32,6 +32,8 @@ const (
 
 	// A run's definition may have one character that the file wrote as an element, such as a symbol.
 	keyCharacter, keyCharacterXML = "character", "character_xml"
+	// Or it may have one that the file drew in a symbol font, and that the text has as the file wrote it.
+	keyGlyph = "glyph"
 )
 
 // The schema fixes the order of properties, and Word refuses a file that has another.

@@ -145,9 +145,9 @@ func (b *bodyReader) addCharacters(words string, n, rPr *ooxml.Node, t tracking)
 			code := fmt.Sprintf("%04X", r)
 			if symbol := story.Symbol(font, r); symbol != "" && symbol != string(r) && b.refusal == nil {
 				written(symbol, `<w:sym w:font="`+font+`" w:char="F0`+code[2:]+`"/>`)
-			} else {
+			} else if b.refusal == nil {
 				b.kept["symbol"] += oneIf(symbol == "" && r != ' ')
-				b.addWords(string(r), format, isHidden, t)
+				b.addWords(string(r), b.variant(format, property.Props{keyGlyph: string(r)}), isHidden, t)
 			}
 		}
 	default:

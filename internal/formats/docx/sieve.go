@@ -372,7 +372,10 @@ func (s *sieve) fieldPart(n *ooxml.Node, hidden hiding) {
 		s.in.Next()
 	case n.Local() == "fldChar":
 		s.write(listedTag(s.in.Enter()))
-		s.only(map[string]bool{"ffData": true})
+		form := len(s.out)
+		if s.only(map[string]bool{"ffData": true}); len(s.out) > form {
+			s.out = append(s.out[:form], undescribed(parsed(string(s.out[form:])))...)
+		}
 		s.write(s.in.Leave())
 	default:
 		code := s.in.Next().Text()

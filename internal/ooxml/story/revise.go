@@ -71,7 +71,7 @@ func (s *Story) Revise(counts Reading, patches []Patch) string {
 			if from == to && previous.run != nil && (!previous.isWrapped || model.isWrapped) {
 				model = previous
 			}
-			counted[to].before += "<w:ins" + patch.By + ">" + patch.runs(propertiesOf(model.run)) + "</w:ins>"
+			counted[to].before += "<w:ins" + patch.By + ">" + patch.runs(model.propertiesForWords()) + "</w:ins>"
 			counted[to].insertedBy = patch.By
 		}
 	}
@@ -250,6 +250,19 @@ func propertiesOf(run *ooxml.Node) string {
 	return childrenOf(run.Child("rPr"), func(name string) bool { return name != "rPrChange" })
 }
 
+// propertiesForWords gives those of new words beside a piece. In its symbol font they would be drawn as other characters.
+func (p *Piece) propertiesForWords() string {
+	if !p.isSymbol {
+		return propertiesOf(p.run)
+	}
+	rPr, font := p.run.Child("rPr"), ""
+	if name := ooxml.Escape(p.wordsFont); name != "" {
+		font = `<w:rFonts w:ascii="` + name + `" w:hAnsi="` + name + `"/>`
+	}
+	isLater := func(name string) bool { return name != "rStyle" && name != "rFonts" && name != "rPrChange" }
+	return childrenOf(rPr, func(name string) bool { return name == "rStyle" }) + font + childrenOf(rPr, isLater)
+}
+
 func (r *reviser) isRevised(holder *ooxml.Node) (found bool) {
 	holder.Walk(func(n *ooxml.Node) bool {
 		found = found || r.before[n] != "" || r.deletedBy[n] != "" || slices.ContainsFunc(r.letters[n], func(l letter) bool { return l.before+l.deletedBy+l.opens+l.closes != "" })
@@ -286,6 +299,11 @@ func (r *reviser) run(run *ooxml.Node) {
 		case n.Local() != "t" && n.Name != "delText":
 			writePart(n.Raw, letters[0].deletedBy)
 		default:
+			if codes := []rune(n.Text()); letters[0].piece.isSymbol && len(codes) == len(letters) {
+				for i := range letters { // The run keeps its font, so it needs the codes, and not what that draws.
+					letters[i].char = codes[i]
+				}
+			}
 			for len(letters) > 0 {
 				first, last, words := &letters[0], &letters[0], []rune{letters[0].char}
 				for letters = letters[1:]; len(letters) > 0 && last.closes+letters[0].before+letters[0].opens == "" && letters[0].deletedBy == first.deletedBy; letters = letters[1:] {

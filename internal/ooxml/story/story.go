@@ -35,6 +35,8 @@ type Piece struct {
 	node      *ooxml.Node
 	run       *ooxml.Node // that holds it, unless it is a mark
 	isWrapped bool        // in a link or a field
+	isSymbol  bool        // its run has a symbol font
+	wordsFont string      // if so: see FontForWords
 }
 
 // Copy shares no memory with the XML that was read.
@@ -194,7 +196,11 @@ func (r *reader) add(words string, n *ooxml.Node, c context) {
 	case c.isHidden:
 		r.unshown(c)
 	default:
-		r.Pieces = append(r.Pieces, Piece{c.Tracking, words, c.note, "", n, c.run, c.inLink || len(r.open) > 0})
+		p := Piece{Tracking: c.Tracking, Words: words, Note: c.note, node: n, run: c.run, isWrapped: c.inLink || len(r.open) > 0}
+		if p.isSymbol = c.run != nil && IsSymbolFont(c.font); p.isSymbol {
+			p.wordsFont = r.styles.FontForWords(c.run.Child("rPr").Val("rStyle"), c.paragraphStyle)
+		}
+		r.Pieces = append(r.Pieces, p)
 		r.pass(c)
 	}
 }

@@ -22,14 +22,27 @@ var symbolFonts = map[string][]rune{
 // otherSymbolFonts are those for which we have no table.
 var otherSymbolFonts = map[string]bool{"wingdings 3": true, "webdings": true, "marlett": true, "mt extra": true, "zapfdingbats": true, "monotype sorts": true}
 
-// isPrivate is true of the codes by which Word names the glyphs of such a font.
-func isPrivate(r rune) bool { return 0xf000 <= r && r <= 0xf0ff }
+// IsPrivate is true of the codes by which Word names the glyphs of such a font.
+func IsPrivate(r rune) bool { return 0xf000 <= r && r <= 0xf0ff }
 
 var allSymbolFonts = slices.AppendSeq(slices.Collect(maps.Keys(symbolFonts)), maps.Keys(otherSymbolFonts))
 
 // IsSymbolFont reports whether a font draws other characters than those that it is given.
 func IsSymbolFont(font string) bool {
 	return slices.ContainsFunc(allSymbolFonts, func(name string) bool { return len(name) == len(font) && strings.EqualFold(name, font) })
+}
+
+// FontForWords is the one that a run of ordinary words must name, in place of a symbol font. It is "" if its styles give it one.
+func (s Styles) FontForWords(textStyle, paragraphStyle string) string {
+	if !IsSymbolFont(s.Font(textStyle, paragraphStyle)) {
+		return ""
+	}
+	for _, font := range []string{s.Font("", paragraphStyle), s.Font("", "")} {
+		if font != "" && !IsSymbolFont(font) {
+			return font
+		}
+	}
+	return "Times New Roman" // Word's own, where a file names none.
 }
 
 // Symbol gives the character that a font draws for a code, or "" if we do not know it.
@@ -41,9 +54,9 @@ func Symbol(font string, r rune) string {
 		return ""
 	case table == nil && (!unicode.IsGraphic(r) || 0x80 <= r && r < 0xa0):
 		return ""
-	case table == nil || r > 0xff && !isPrivate(r) && unicode.IsGraphic(r):
+	case table == nil || r > 0xff && !IsPrivate(r) && unicode.IsGraphic(r):
 		return string(r)
-	case r > 0xff && !isPrivate(r):
+	case r > 0xff && !IsPrivate(r):
 		return ""
 	}
 	if i := int(r&0xff) - 0x20; 0 <= i && i < len(table) && table[i] != '¿' {

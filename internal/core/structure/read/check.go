@@ -46,7 +46,7 @@ const (
 	Rivals     Reason = "rivals"      // concurrent edits gave an object different contents, or some words two links
 	InText     Reason = "in_text"     // hidden words are in the text, where plain reads show them
 	Torn       Reason = "torn"        // paragraphs lie between two parts of one table
-	InCell     Reason = "in_cell"     // a plain edit has put new lines in a table's first or last cells, and may have meant them to stand outside it
+	InCell     Reason = "in_cell"     // an edit has put new lines in a table's first or last cells, and may have meant them to stand outside it
 	NewClause  Reason = "new_clause"  // a plain edit has put several lines before a heading, and had to choose which of them are headings
 	Unseen     Reason = "unseen"      // an edit moved some words while another formatted their paragraph
 	Unjudged   Reason = "unjudged"    // a reference is out of date, but 0.3 accepted its number from the other side, who may have typed it
