@@ -53,12 +53,10 @@ func (o *Ops) planCounter(ctx context.Context, c Counter, edit *docs.Edit) error
 		}
 		var refusal error
 		err = o.work.WithStructure(ctx, heavy.SheetBytes(r, v), func() []memory.Piece {
-			p := s.Plan(v.Sheet(), r.KeyOf((*replica.Edit)(edit)))
-			var patches []text.Patch
-			if patches, refusal = sparingScripts(p.Sheet, patch); refusal != nil {
+			var p *sheet.Plan
+			if p, refusal = c.plan(s, patch, v.Sheet(), r.KeyOf((*replica.Edit)(edit))); refusal != nil {
 				return nil
 			}
-			applyOnTheLine(p, patches)
 			body := text.Edit{Unpins: reviewed.Close([]*review.Suggestion{s})}
 			v.Emit(p, text.Editing, &body)
 			edit.SetPlanned(&body)
@@ -67,6 +65,50 @@ func (o *Ops) planCounter(ctx context.Context, c Counter, edit *docs.Edit) error
 		return cmp.Or(err, refusal)
 	})
 	return err
+}
+
+// plan is given the result of patchOn. Our words stand in the lines that their change leaves. Where that has taken away
+// lines which we keep, only the agreed text still knows their cells and levels, so its words are rewritten instead.
+func (c Counter) plan(s *review.Suggestion, patch text.Patch, agreed *sheet.Sheet, key uint64) (*sheet.Plan, error) {
+	change := s.Changes()[0]
+	if c.Old == "" {
+		patch.Insert = asWholeParagraphs(patch.Insert, change, agreed)
+		ends := func(words string) int { return strings.Count(words, "\n") }
+		if min(ends(change.Old), ends(patch.Insert)) > ends(change.New) {
+			return rewordAgreed(sheet.NewPlan(agreed, c.Edit.ID, key), change, patch.Insert)
+		}
+	}
+	p := s.Plan(agreed, key)
+	patches, err := sparingScripts(p.Sheet, patch)
+	applyOnTheLine(p, patches)
+	return p, err
+}
+
+// rewordAgreed replaces the old words of a change. It keeps the characters that ours have too, and so the comments on those.
+func rewordAgreed(p *sheet.Plan, change review.Change, words string) (*sheet.Plan, error) {
+	whole := text.Patch{At: change.At, Delete: utf8.RuneCountInString(change.Old), Insert: words}
+	if _, err := sparingScripts(p.Sheet, whole); err != nil {
+		return nil, err
+	}
+	trimmed := rewrite.Differences(change.Old, words)
+	for i := range trimmed {
+		trimmed[i].At += change.At
+	}
+	return rewrite.ApplyAlong(p, []text.Patch{whole}, trimmed), nil
+}
+
+// asWholeParagraphs keeps our words out of the next cell or clause, if their change is of whole paragraphs.
+// Such a change has the end of its last paragraph, or else that of the one before its first.
+func asWholeParagraphs(words string, change review.Change, agreed *sheet.Sheet) string {
+	theirs, to := cmp.Or(change.New, change.Old), change.At+utf8.RuneCountInString(change.Old)
+	switch {
+	case words == "":
+	case strings.HasSuffix(theirs, "\n") && agreed.ParagraphAt(change.At).From == change.At:
+		return strings.TrimSuffix(words, "\n") + "\n"
+	case strings.HasPrefix(theirs, "\n") && theirs != "\n" && agreed.ParagraphAt(to).To == to:
+		return "\n" + strings.TrimPrefix(words, "\n")
+	}
+	return words
 }
 
 // patchOn gives the patch to the text that accepting a suggestion would leave.
