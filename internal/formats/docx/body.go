@@ -96,10 +96,10 @@ func (b *bodyReader) until(stop func(name string) bool) string {
 		case "sectPr":
 			b.lastSection = strings.Clone(n.Raw)
 		case "altChunk":
-			b.kept["embedded document"]++
+			b.kept[embeddedDocument]++
 		default:
 			if story.HasWords(n) {
-				b.kept["text that cannot be shown"]++
+				b.kept[unshownText]++
 			}
 		}
 		b.countFormatChanges(n.Raw)
@@ -295,7 +295,7 @@ func (b *bodyReader) begin(c *container, head *ooxml.Node) {
 		c.props[grid.TableBorders] = trueIf(b.catalog.tableHasBorders(head.Child("tblPr")))
 		var hidesPart bool
 		c.hides, hidesPart = b.catalog.tableStyleHides(head.Child("tblPr").Val("tblStyle"))
-		b.kept["partly hidden table"] += oneIf(hidesPart)
+		b.kept[partlyHidden] += oneIf(hidesPart)
 	case grid.BlockWrapper:
 		c.prompt = b.promptOf(head.Child("sdtPr"))
 	case grid.Row:

@@ -92,5 +92,5 @@ func (b *bodyReader) compareStored(value string, first int) {
 			words.WriteString(t.characters())
 		}
 	}
-	b.kept["control with another stored value"] += oneIf(!slices.Equal(strings.Fields(words.String()), strings.Fields(value)))
+	b.kept[otherStoredValue] += oneIf(!slices.Equal(strings.Fields(words.String()), strings.Fields(value)))
 }

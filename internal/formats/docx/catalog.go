@@ -42,6 +42,7 @@ type style struct {
 type abstractList struct {
 	levels      map[int]level
 	linkedStyle string // the numbering style whose list this one stands for
+	name        string // by which a field may count with it
 }
 
 type concreteList struct {
@@ -83,6 +84,17 @@ func (im *importer) readCatalog() error {
 	return err
 }
 
+// nameLists is for a file with a field that counts with a list. Of the lists with one name, it takes one that starts no level again.
+func (c *catalogReader) nameLists() {
+	c.catalog.ListNames = map[string]string{}
+	for _, id := range slices.Sorted(maps.Keys(c.lists)) {
+		a := c.abstracts[c.lists[id].abstract]
+		if a != nil && a.name != "" && c.catalog.ListNames[a.name] == "" && len(c.lists[id].starts) == 0 {
+			c.catalog.ListNames[a.name] = id
+		}
+	}
+}
+
 // affordEntry counts a style or a list as it will be stored, with all that it inherits.
 func (im *importer) affordEntry(entry any) {
 	stored, _ := json.Marshal(entry) // Our own plain types.
@@ -119,7 +131,7 @@ func (c *catalogReader) readCopy(n *ooxml.Node) {
 			c.defaultTableStyle = n.Attr("styleId")
 		}
 	case "abstractNum":
-		c.abstracts[n.Attr("abstractNumId")] = &abstractList{readLevels(n), n.Val("numStyleLink")}
+		c.abstracts[n.Attr("abstractNumId")] = &abstractList{readLevels(n), n.Val("numStyleLink"), strings.ToLower(shorten(n.Val("name")))}
 	case "num":
 		list := &concreteList{abstract: n.Val("abstractNumId"), levels: map[int]level{}, starts: map[int]int{}}
 		for override := range n.Children() {

@@ -12,6 +12,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/structure/property"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/ooxml/story"
 )
 
 // changes lifts tracked changes and hidden words out of the tokens, so that the text is what has been agreed, as Word shows it.
@@ -212,7 +213,7 @@ func (c *changes) lift(who revision, deleted, inserted []token) {
 			change.twins = append(change.twins, c.write(c.body.Strand, t))
 		}
 	}
-	change.tracked.Removed, change.reason = append(change.tracked.Removed, change.twins...), objectsIn(inserted)
+	change.tracked.Removed, change.reason = append(change.tracked.Removed, change.twins...), strings.TrimSpace(codesIn(deleted, inserted)+"\n"+objectsIn(inserted))
 	change.inserted, change.tracked.Order = c.body.Insertion()
 	c.inserting = change
 	defer func() { c.inserting = nil }()
@@ -256,6 +257,21 @@ func looseEnds(inserted []token) []bool {
 		}
 	}
 	return isLoose
+}
+
+// codesIn tells a reviewer what a change does to the codes of fields, and to the addresses of links.
+func codesIn(deleted, inserted []token) string {
+	var codes []*story.Codes
+	var words [2]strings.Builder
+	for i, tokens := range [][]token{deleted, inserted} {
+		for _, t := range tokens {
+			words[i].WriteString(t.characters())
+			if t.codes != nil && (len(codes) == 0 || codes[len(codes)-1] != t.codes) {
+				codes = append(codes, t.codes)
+			}
+		}
+	}
+	return story.DescribeCodes(codes, words[0].String() != words[1].String())
 }
 
 // objectsIn tells a reviewer of the words that an insertion would bring besides its own.

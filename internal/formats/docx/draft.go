@@ -200,8 +200,9 @@ func (d *draft) relatedTo(object *ooxml.Node) (related []ooxml.Relationship) {
 type fieldStack []stackedField
 
 type stackedField struct {
-	code, name string
-	isLocked   bool // so no editor works out its words
+	codes    story.Codes
+	name     string
+	isLocked bool // so no editor works out its words
 }
 
 func (s fieldStack) top() string {
@@ -213,12 +214,13 @@ func (s fieldStack) top() string {
 
 func (s *fieldStack) pass(p piece) {
 	isLocked := strings.Contains(p.item[keyXML], "fldLock") && ooxml.Scan(p.item[keyXML], "w:").Peek().Says("fldLock")
+	var codes story.Codes
 	push := func(code string) {
 		name := fieldOf(code, s.top())
 		if isLocked && isRecomputedField(name) {
 			name = otherField
 		}
-		*s = append(*s, stackedField{code, name, isLocked})
+		*s = append(*s, stackedField{codes, name, isLocked})
 	}
 	switch top := len(*s) - 1; {
 	case p.kind == "":
@@ -228,10 +230,10 @@ func (s *fieldStack) pass(p piece) {
 		push(p.item[vocab.TargetKey])
 	case p.kind == vocab.FieldStart || vocab.OpensWrapper(p.kind):
 		push("")
-	case top >= 0 && p.kind == vocab.FieldCode && (p.deleted == nil || (*s)[top].code == ""):
-		code := vocab.JoinCode((*s)[top].code, p.item[vocab.TextKey])
-		isLocked, *s = (*s)[top].isLocked, (*s)[:top]
-		push(code)
+	case top >= 0 && p.kind == vocab.FieldCode:
+		codes, isLocked, *s = (*s)[top].codes, (*s)[top].isLocked, (*s)[:top]
+		codes.Add(p.item[vocab.TextKey], p.inserted != nil, p.deleted != nil)
+		push(cmp.Or(codes.Proposed, codes.Agreed, p.item[vocab.TextKey])) // A field that is deleted has only the second.
 	case top >= 0 && (p.kind == vocab.FieldEnd || p.kind == vocab.WrapperEnd):
 		*s = (*s)[:top]
 	}
@@ -280,6 +282,8 @@ type view struct {
 	collate.Text
 	shown  []int32 // the indexes of its atoms
 	starts []int   // of those, and then the text's end
+
+	shows func(tracking) bool // nil if its atoms were picked one by one
 }
 
 func isAgreed(t tracking) bool   { return t.inserted == nil }
@@ -296,7 +300,9 @@ func accepting(accepts func(author string) bool) func(tracking) bool {
 }
 
 func (d *draft) view(shows func(tracking) bool) *view {
-	return d.viewOf(func(i int) bool { return shows(d.atoms[i].tracking) })
+	v := d.viewOf(func(i int) bool { return shows(d.atoms[i].tracking) })
+	v.shows = shows
+	return v
 }
 
 func (d *draft) viewOf(shows func(atom int) bool) *view {

@@ -16,6 +16,7 @@ import (
 type readField struct {
 	start     int // the index of its first token
 	code      string
+	codes     *story.Codes
 	form      *ooxml.Node // its ffData, if it has one
 	hasResult bool
 	shown     int // how many tokens of words lay within fields when its result began
@@ -30,7 +31,7 @@ func (b *bodyReader) fieldPart(n, rPr *ooxml.Node, t tracking) property.Props {
 	b.flushWords()
 	switch {
 	case kind == vocab.FieldStart:
-		f := readField{start: len(b.tokens)}
+		f := readField{start: len(b.tokens), codes: &story.Codes{}}
 		if form := n.Child("ffData"); form != nil && b.afford(definitionCopies*len(form.Raw)) {
 			f.form = ooxml.Scan(strings.Clone(form.Raw), b.stream.Prefix()).Next()
 		}
@@ -46,13 +47,15 @@ func (b *bodyReader) fieldPart(n, rPr *ooxml.Node, t tracking) property.Props {
 	return item
 }
 
-func (b *bodyReader) fieldCode(n *ooxml.Node, t tracking) property.Props {
+func (b *bodyReader) fieldCode(n *ooxml.Node, t tracking) token {
+	item := token{props: property.Props{vocab.KindKey: vocab.FieldCode, vocab.TextKey: n.Text(), vocab.OpensKey: "true"}}
 	if top := len(b.fields) - 1; top >= 0 {
-		b.fields[top].code = vocab.JoinCode(b.fields[top].code, strings.Clone(n.Text()))
+		b.fields[top].code, item.codes = vocab.JoinCode(b.fields[top].code, strings.Clone(n.Text())), b.fields[top].codes
+		item.codes.Add(n.Text(), t.inserted != nil, t.deleted != nil)
 	} else {
-		b.kept["text that cannot be shown"]++
+		b.kept[unshownText]++
 	}
-	return property.Props{vocab.KindKey: vocab.FieldCode, vocab.TextKey: n.Text(), vocab.OpensKey: "true"}
+	return item
 }
 
 // hideCode is for a field whose code has just ended. Word shows nothing of that, not even a paragraph's end.
@@ -92,6 +95,9 @@ var silentFields = setOf("XE TC TA RD SET ASK PRINT PRIVATE ADVANCE NEXT NEXTIF 
 // impliedBy gives the words of a field whose result is not in the file. If Word would show some that we cannot know, it lists the field.
 func (b *bodyReader) impliedBy(code string, form *ooxml.Node) (words string) {
 	verb := numbering.VerbOf(code)
+	if numbering.CountsWithList(code) && b.catalog.catalog.ListNames == nil {
+		b.catalog.nameLists()
+	}
 	words = story.Implied(verb, code, form)
 	if words == "" && verb != "" && !silentFields[verb] {
 		b.kept["computed field"]++

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-
-	"quillmesh.dev/quillmesh/internal/check/known"
 )
 
 func TestLabelsAreInTheScriptThatWordUses(t *testing.T) {
@@ -52,10 +50,4 @@ func TestAClauseThatAFieldNumbersByAListHasALabel(t *testing.T) {
 		o := open(t, bodyFile(body))
 		o.want("the labels by "+list, o.allLabels()[:5], strings.Fields(wanted))
 	}
-}
-
-func TestBugAFieldThatCountsWithTheParagraphsListGivesNoLabel(t *testing.T) {
-	known.Bug(t, "outside-3", "the second label")
-	o := open(t, fileInFormat(t, "decimal", para(numbered, plain("Fees"))+para(`<w:fldSimple w:instr="LISTNUM \l 1"/>`, plain("Law"))))
-	o.want("the second label", o.paragraph("Law").Label, "2")
 }

@@ -76,11 +76,35 @@ func (v *view) landmarks() map[string]*landmark {
 // count gives the label of the paragraph that a line ends.
 func (v *view) count(clauses *numbering.Counters, l *line, isEmpty bool) numbering.Label {
 	list := v.doc.Catalog.List(v.doc.Effective(l.props, "list"))
-	if list == nil || isEmpty && l.section != "" {
-		return numbering.Label{}
+	if isEmpty && l.section != "" {
+		list = nil
 	}
 	level, _ := strconv.Atoi(v.doc.Effective(l.props, "level"))
-	return clauses.Next(list, level)
+	label, _ := clauses.NextWithFields(list, level, v.listFieldsOf(l), v.doc.Catalog.ListNamed)
+	return label
+}
+
+// listFieldsOf gives those of a line that count with a list.
+func (v *view) listFieldsOf(l *line) (fields []numbering.ListField) {
+	code, isAtStart := "", true
+	for _, p := range l.pieces {
+		if v.shows != nil && !v.shows(p.tracking) {
+			continue
+		}
+		switch p.kind {
+		case vocab.FieldStart:
+			code = ""
+		case vocab.FieldCode:
+			code = vocab.JoinCode(code, p.item[vocab.TextKey])
+		case vocab.SimpleField:
+			code = p.item[vocab.TargetKey]
+		}
+		if (p.kind == vocab.FieldEnd || p.kind == vocab.SimpleField) && numbering.CountsWithList(code) {
+			fields, code = append(fields, numbering.ListField{Code: code, IsAtStart: isAtStart}), ""
+		}
+		isAtStart = isAtStart && p.text == ""
+	}
+	return fields
 }
 
 // paragraphAround is the one that has a byte, without its end.

@@ -169,6 +169,7 @@ func (c *changes) suggestWithin(h holder, content sheet.Props) {
 		if change.HasUnshown {
 			s.Reason = "Also changes what is not shown here, such as a picture or hidden words."
 		}
+		s.Reason = strings.TrimSpace(change.DescribeCodes() + "\n" + s.Reason)
 		within.SetAccepted(c.plan, false)
 		s.Guards = []review.Guard{{Range: review.Range{From: h.at, To: h.at}, Tracked: &vocab.Tracked{Part: within}}}
 		h.suggestions[change], c.suggestions = s.ID, append(c.suggestions, s)

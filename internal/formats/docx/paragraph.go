@@ -107,7 +107,8 @@ type token struct {
 	props   property.Props // of an item, until it is added
 	content sheet.Props
 	note    *part
-	held    []token // by hidden words
+	held    []token      // by hidden words
+	codes   *story.Codes // of the field or the link whose code it has, or a piece of that
 
 	itemType, comment string
 	rangeName         string // of the start or the end of a bookmark, or the like
@@ -383,8 +384,15 @@ func (b *bodyReader) wrapper(n *ooxml.Node, t tracking) {
 	}
 	b.compareStored(b.storedValue(n.Child("sdtPr")), first)
 	b.addItem(closing, t)
-	if n.Name == "hyperlink" && b.refusal == nil {
+	if b.refusal != nil {
+		return
+	}
+	if n.Name == "hyperlink" {
 		trackWithContent(b.tokens[first-1:])
+	}
+	if opening := &b.tokens[first-1]; opening.tracking != (tracking{}) && (n.Name == "hyperlink" || n.Name == "fldSimple") {
+		opening.codes = &story.Codes{}
+		opening.codes.Add(target, opening.inserted != nil, opening.deleted != nil)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/formats/collate"
+	"quillmesh.dev/quillmesh/internal/ooxml/story"
 )
 
 func (c *change) withWords(inserted string) *change {
@@ -18,7 +19,7 @@ func (c *change) withWords(inserted string) *change {
 // changeFor says what accepting a hunk does to the sheet, as if an imported file had tracked it. It also gives the kinds of the objects that it cannot bring.
 func (r *receiver) changeFor(h collate.Hunk) (_ *change, lost []string) {
 	agreed := r.doc.Sheet
-	c := &change{Range: r.rangeOf(h.Old), reason: r.objectsAdded(h.New)}
+	c := &change{Range: r.rangeOf(h.Old), reason: strings.TrimSpace(r.redirection(h) + "\n" + r.objectsAdded(h.New))}
 	c.words = agreed.Text(c.From, c.To)
 	into := &line{}
 	if a := cmp.Or(r.agreed.atomAt(h.Old.To), r.agreed.atomAt(h.Old.To-1)); a != nil {
@@ -58,6 +59,20 @@ func (r *receiver) changeFor(h collate.Hunk) (_ *change, lost []string) {
 	}
 	c.objectsBefore = r.objectsBefore(h, c)
 	return c, p.lost
+}
+
+// redirection gives both addresses, if a hunk's old words lead to one and its new words to another.
+// It passes over a reference that they have rewritten, whose bookmarks mean nothing to a reader.
+func (r *receiver) redirection(h collate.Hunk) string {
+	if h.Old.Len() == 0 || h.New.Len() == 0 {
+		return ""
+	}
+	was, is := r.agreed.atomAt(h.Old.From).field, r.wording.atomAt(h.New.From).field
+	isReworded := h.Old.Of(r.agreed.Words) != h.New.Of(r.wording.Words)
+	if leadsTo(was) == "" || leadsTo(is) == "" || leadsTo(was) == leadsTo(is) || isReworded && addressOf(is) == "" {
+		return ""
+	}
+	return story.Codes{Agreed: was, Proposed: is}.Describe()
 }
 
 func (r *receiver) objectRemoved(p *piece, said int) string {

@@ -107,7 +107,7 @@ func (b *bodyReader) runChild(n, rPr *ooxml.Node, t tracking) {
 	case "fldChar":
 		item.props = b.fieldPart(n, rPr, t)
 	case "instrText", "delInstrText":
-		item.props = b.fieldCode(n, t)
+		item = b.fieldCode(n, t)
 	case "footnoteReference", "endnoteReference":
 		item = b.note(n, t)
 	case "commentReference":
@@ -177,7 +177,7 @@ func (b *bodyReader) ruby(n, rPr *ooxml.Node, t tracking) {
 // unshownCharacters are what Word works out when it lays out the page, by the names under which an import lists them.
 var unshownCharacters = map[string]string{
 	"pgNum": "page number", "dayShort": "date", "dayLong": "date", "monthShort": "date", "monthLong": "date", "yearShort": "date", "yearLong": "date",
-	"subDoc": "linked document",
+	"subDoc": linkedDocument,
 }
 
 // object describes something that we keep without understanding it.

@@ -15,14 +15,14 @@ import (
 // allRecordedKey is a register that an import sets, since it has recorded the references of every part. One of release 0.3 did not.
 const allRecordedKey = "references"
 
-// ToCheck gives that list, with the references that only the imported file's XML has.
+// ToCheck gives that list, with the doubts and the references that only the imported file's XML has.
 func ToCheck(ctx context.Context, s *sheet.Sheet) ([]read.Item, error) {
 	doc := read.Open(s)
 	if !doc.Catalog.IsImported() || s.Value(allRecordedKey) != "" {
-		return doc.ToCheck(), nil
+		return doc.ToCheckWith(doubtsIn(doc), nil), nil
 	}
 	unrecorded, err := unrecordedIn(ctx, doc)
-	return doc.ToCheck(unrecorded...), cmp.Or(ctx.Err(), err)
+	return doc.ToCheckWith(doubtsIn(doc), unrecorded), cmp.Or(ctx.Err(), err)
 }
 
 func unrecordedIn(ctx context.Context, doc *read.Document) (all []read.Unrecorded, err error) {

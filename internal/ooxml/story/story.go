@@ -50,6 +50,9 @@ type Change struct {
 	Revision
 	On         *Change // in whose insertion it lies, if any
 	HasUnshown bool    // it inserts or deletes an object, or hidden words
+
+	codes            []*Codes // of the fields whose codes it touches
+	inserts, deletes []byte   // the first of its words
 }
 
 // A Field's result is the pieces [From, To).
@@ -62,6 +65,7 @@ type Field struct {
 	IsOnlyLocked bool
 
 	hasResult bool
+	codes     *Codes
 	markers   []*ooxml.Node
 	change    *Change // that inserts or deletes its start
 }
@@ -150,6 +154,7 @@ func (r *reader) read(n *ooxml.Node, c context) {
 	case n.Name == "fldSimple":
 		r.beginField(n, c)
 		depth := len(r.open)
+		r.open[depth-1].addCode(n.Attr("instr"), c.Tracking)
 		if r.children(n, c); len(r.open) >= depth {
 			r.open = r.open[:depth]
 			r.endField()
@@ -195,6 +200,7 @@ func (r *reader) add(words string, n *ooxml.Node, c context) {
 		r.unshown(c)
 	default:
 		r.Pieces = append(r.Pieces, Piece{c.Tracking, words, c.note, "", n, c.run, c.inLink || len(r.open) > 0})
+		c.noteWords(words)
 		r.pass(c)
 	}
 }
@@ -312,8 +318,11 @@ func (r *reader) fieldPart(n *ooxml.Node, c context) {
 		r.endField()
 	case part == "separate":
 		r.endCode()
-	case len(r.open[top].Code) < longestCode && (c.Inserted == nil || c.Inserted == r.open[top].change):
-		r.open[top].Code += n.Text()
+	default:
+		f := &r.open[top]
+		if f.addCode(n.Text(), c.Tracking); len(f.Code) < longestCode && (c.Inserted == nil || c.Inserted == f.change) {
+			f.Code += n.Text()
+		}
 	}
 }
 

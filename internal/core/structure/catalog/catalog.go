@@ -27,6 +27,8 @@ const (
 	StylePrefix = "style:" // and the ID of a Style
 	ListPrefix  = "list:"  // and the ID of a numbering.List
 	KeptName    = "kept"
+	// ListNamePrefix is followed by the name by which a field may know a list, in lower case. The record is that list's ID.
+	ListNamePrefix = "listname:"
 )
 
 // Catalog decodes each record when it is first asked for, and is for one goroutine.
@@ -121,10 +123,24 @@ func (c *Catalog) List(id string) *numbering.List {
 	return list
 }
 
+// ListNamed gives the one that a field names, or nil.
+func (c *Catalog) ListNamed(name string) *numbering.List {
+	var id string
+	if !c.decode(ListNamePrefix+name, &id) {
+		return nil
+	}
+	return c.List(id)
+}
+
+// Kept is what the import counted.
+func (c *Catalog) Kept() (kept []Kept) {
+	c.decode(KeptName, &kept)
+	return kept
+}
+
 // Styles lists the document's styles and lists, the built-in ones included.
 func (c *Catalog) Styles() Styles {
-	all := Styles{Word: c.IsImported(), DefaultStyle: c.DefaultStyle()}
-	c.decode(KeptName, &all.Kept)
+	all := Styles{Word: c.IsImported(), DefaultStyle: c.DefaultStyle(), Kept: c.Kept()}
 	for _, id := range c.names(StylePrefix, slices.Collect(maps.Keys(BuiltInStyles))) {
 		if c.StyleFor(id) != id {
 			continue

@@ -12,16 +12,20 @@ import (
 
 // Label is a paragraph's place in a list. Its text is made only when it is wanted.
 type Label struct {
-	List    *List // nil if the paragraph has no label
-	Level   int
+	List  *List // nil if the paragraph has no label
+	Level int
+	// IsOfField means that a field gives it, and IsUnsure that Word may count otherwise: see NextWithFields.
+	IsOfField, IsUnsure bool
+
 	numbers [property.MaxLevels]int32
 	latin   bool // other scripts are written as figures
 }
 
 // A counter numbers the paragraphs of the lists that share it.
 type counter struct {
-	numbers [property.MaxLevels]int32
-	begun   [property.MaxLevels]bool
+	numbers  [property.MaxLevels]int32
+	begun    [property.MaxLevels]bool
+	isUnsure bool
 }
 
 func (c *counter) count(list *List, level int) {
@@ -43,6 +47,7 @@ func (c *counter) count(list *List, level int) {
 type Counters struct {
 	byName map[string]*counter
 	used   map[*List]bool
+	last   *List // that was counted
 }
 
 // Next counts one paragraph. Each of the document's lists must always be the same pointer.
@@ -60,12 +65,13 @@ func (cs *Counters) Next(list *List, level int) Label {
 		c.begun[level], cs.used[list] = false, true
 	}
 	c.count(list, level)
-	return Label{List: list, Level: level, numbers: c.numbers}
+	cs.last = list
+	return Label{List: list, Level: level, IsUnsure: c.isUnsure, numbers: c.numbers}
 }
 
 // Clone gives counters that go on from here by themselves.
 func (cs *Counters) Clone() *Counters {
-	clone := &Counters{maps.Clone(cs.byName), maps.Clone(cs.used)}
+	clone := &Counters{maps.Clone(cs.byName), maps.Clone(cs.used), cs.last}
 	for name, c := range cs.byName {
 		own := *c
 		clone.byName[name] = &own

@@ -112,6 +112,9 @@ func (p *planner) confirm(name string) error {
 		place.State = sheet.Firm
 		p.setPlace(id, place)
 	}
+	if content := p.Content(id); !vocab.IsNote(content.Get(vocab.KindKey)) && content.Get(vocab.KindKey) != vocab.Bookmark {
+		read.ConfirmUnrecorded(p.Plan, name) // It may have been listed as a doubt.
+	}
 	p.SetContent(id, vocab.Settled(p.Sheet, p.Content(id))) // This settles any rivals.
 	return nil
 }

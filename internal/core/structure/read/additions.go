@@ -22,9 +22,11 @@ func Number(s *sheet.Sheet, additions []Addition) {
 	counters, counted := numbering.Counters{}, 0
 	for _, addition := range additions {
 		for next := d.IndexAt(addition.At); counted < next; counted++ {
-			if label := d.allLabels()[counted]; label.List != nil {
-				counters.Next(label.List, label.Level)
+			label := d.allLabels()[counted]
+			if label.IsOfField {
+				label.List = nil
 			}
+			d.countParagraph(&counters, counted, label.List, label.Level)
 		}
 		own, labels := counters.Clone(), make([]string, len(addition.Props))
 		for i, props := range addition.Props {

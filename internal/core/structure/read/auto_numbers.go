@@ -2,7 +2,6 @@ package read
 
 import (
 	"cmp"
-	"slices"
 	"strconv"
 
 	"quillmesh.dev/quillmesh/internal/core/sheet"
@@ -10,7 +9,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 )
 
-// A label that a field gives is only shown. No reference follows it, since Word's would not.
+// A label that a field gives by a count of its own is only shown. No reference follows it, since Word's would not.
 
 const autoNumberName = "autonumber"
 
@@ -19,6 +18,8 @@ func NameAutoNumbers(p *sheet.Plan) {
 	for _, o := range p.Objects(0, p.Len()) {
 		if content := p.Content(o.ID); numbering.IsAutoNumber(vocab.CodeOf(content)) {
 			p.SetContent(o.ID, content.With(sheet.NameKey, autoNumberName))
+		} else if numbering.CountsWithList(vocab.CodeOf(content)) {
+			p.SetContent(o.ID, content.With(sheet.NameKey, listFieldName))
 		}
 	}
 }
@@ -28,17 +29,10 @@ func (d *Document) autoNumber(index int) string {
 	if d.autoNumbers != nil {
 		return d.autoNumbers[index]
 	}
-	var fields []sheet.Object
-	for _, id := range d.Sheet.Named(autoNumberName) {
-		if place := d.Sheet.Place(id); place.State.IsPlaced() && place.At <= d.ParagraphAt(d.upTo).To {
-			fields = append(fields, sheet.Object{ID: id, Place: place})
-		}
-	}
-	slices.SortFunc(fields, func(a, b sheet.Object) int { return cmp.Or(a.At-b.At, a.Order-b.Order) })
 	var counts numbering.AutoNumbers
 	d.autoNumbers = map[int]string{}
 	inParagraph := map[int]int{}
-	for _, f := range fields {
+	for _, f := range d.placedFields(autoNumberName) {
 		i := d.IndexAt(f.At)
 		outline, _ := strconv.Atoi(d.Effective(d.paragraphs[i].Props(), "outline"))
 		code := vocab.CodeOf(d.Sheet.Content(f.ID))

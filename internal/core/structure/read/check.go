@@ -15,14 +15,14 @@ import (
 // Item is one thing on the list To check. A person confirms, places or removes it.
 type Item struct {
 	ID       string `json:"id"`
-	Kind     string `json:"kind" jsonschema:"that of an object or a field; or bookmark, typed_reference, table, clause, or contents for a table of those"`
+	Kind     string `json:"kind" jsonschema:"that of an object or a field; or bookmark, typed_reference, table, clause, contents for a table of those, or file for the imported one"`
 	State    string `json:"state" jsonschema:"unsure if it is in the text, or loose if it has no place"`
 	At       *int   `json:"at,omitzero" jsonschema:"absent if it is loose"`
 	Text     string `json:"text"`
 	Edit     string `json:"edit" jsonschema:"the ID of the edit that left it so; empty if no one edit did"`
 	Reason   Reason `json:"reason"`
 	To       int    `json:"to,omitzero" jsonschema:"where its words end, if it has any in the text"`
-	Value    string `json:"value,omitzero" jsonschema:"what a reference would read if it followed its target"`
+	Value    string `json:"value,omitzero" jsonschema:"what a reference would read if it followed its target, or an object with its tracked changes accepted"`
 	TargetAt *int   `json:"target_at,omitzero" jsonschema:"where the clause that a typed reference means begins"`
 	// Rivals are the other wordings that a note was given at the same time as Text.
 	Rivals []string `json:"rivals,omitempty" jsonschema:"the other wordings that concurrent edits gave a note"`
@@ -51,6 +51,9 @@ const (
 	Unseen     Reason = "unseen"      // an edit moved some words while another formatted their paragraph
 	Unjudged   Reason = "unjudged"    // a reference is out of date, but 0.3 accepted its number from the other side, who may have typed it
 	Removed    Reason = "removed"     // a person removed it, and an edit that had not seen that brought it back with its words
+	Tracked    Reason = "tracked"     // an object has tracked changes within it, which are no suggestions
+	Unread     Reason = "unread"      // Word shows words of the imported file that the text lacks, or hides some that it has
+	Uncounted  Reason = "uncounted"   // a field counts with a list in a way that we cannot follow, so the labels behind it may be wrong
 )
 
 // Contents is the Kind of a table of those.
@@ -64,8 +67,17 @@ const longestText = 1000
 
 // ToCheck goes through the whole document. It gives the items in the text's order, and then those that are loose.
 // It does not quote the words of a hidden object, since agents read the list.
-func (d *Document) ToCheck(unrecorded ...Unrecorded) []Item {
-	items := slices.Concat([]Item{}, d.fieldsToCheck(), d.unrecordedToCheck(unrecorded), d.objectsToCheck(), d.LinesToCheck(), d.CitationsToCheck(), d.formattingToCheck())
+func (d *Document) ToCheck() []Item { return d.ToCheckWith(nil, nil) }
+
+// ToCheckWith is given what a caller has found in the imported file's XML. A doubt is listed until a person confirms it.
+func (d *Document) ToCheckWith(doubts []Item, unrecorded []Unrecorded) []Item {
+	doubts = slices.DeleteFunc(slices.Concat(doubts, d.listFieldsToCheck()), func(it Item) bool {
+		return d.Sheet.Value(confirmationOf(it.ID)) != ""
+	})
+	for i := range doubts {
+		doubts[i].State = sheet.Unsure.String()
+	}
+	items := slices.Concat(doubts, d.fieldsToCheck(), d.unrecordedToCheck(unrecorded), d.objectsToCheck(), d.LinesToCheck(), d.CitationsToCheck(), d.formattingToCheck())
 	for _, words := range d.HiddenWords() {
 		items = append(items, d.itemOn(words.From, words.To, Item{ID: HiddenID(words), Kind: vocab.Hidden, Reason: InText}))
 	}

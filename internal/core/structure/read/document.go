@@ -31,6 +31,8 @@ type Document struct {
 	landmarks   *landmarks
 	typed       *citing
 	autoNumbers map[int]string
+	inLists     map[int][]sheet.Object // see listFields
+	guessed     map[sheet.ID]bool      // those of them whose numbers are a guess
 }
 
 // Open reads nothing yet.
@@ -136,9 +138,10 @@ func (d *Document) allLabels() []numbering.Label {
 			u.level, _ = strconv.Atoi(d.Effective(props, "level"))
 			uses[props] = u
 		}
-		if u.list != nil && (p.From < p.To || !d.IsLeftOver(p) && !vocab.IsBreak(d.Sheet, p.Mark)) {
-			d.labels[i] = counters.Next(u.list, u.level)
+		if u.list != nil && p.From == p.To && (d.IsLeftOver(p) || vocab.IsBreak(d.Sheet, p.Mark)) {
+			u.list = nil
 		}
+		d.labels[i] = d.countParagraph(&counters, i, u.list, u.level)
 	}
 	return d.labels
 }

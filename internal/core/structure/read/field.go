@@ -242,6 +242,8 @@ func (d *Document) resolve(f *Field, at int) {
 		f.Reason = InDoubt
 	case f.Reason == "" && f.Value != "" && f.Tag.Checked == "" && f.HasOtherWords():
 		f.Reason = Unjudged
+	case f.Reason == "" && f.Tag.Checked == "" && f.Note == "" && numbering.CountsWithList(f.code()):
+		f.Reason = Uncounted // Only one without words is counted.
 	}
 }
 
@@ -264,6 +266,8 @@ func (d *Document) findTarget(f *Field, at int) {
 		f.isMiscounted = n.Shortest == "" && d.landmarks.hasRules
 	} else if n.Target.IsNumber() {
 		n.Forms, n.TooShort = numbering.FormsFor(n.Target, d.labels[:d.IndexAt(at)+1], n.Code)
+		// One that never read as its paragraph's label may give the number of a field within that.
+		f.isMiscounted = n.Target.IsUnsure || n.Shortest == "" && len(d.listFields(d.IndexAt(target.At))) > 0
 	}
 	if len(n.Forms) > 0 {
 		f.number, f.label = n, n.Label()

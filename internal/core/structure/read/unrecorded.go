@@ -47,5 +47,5 @@ func confirmationOf(unrecorded string) string {
 	return vocab.CitedPrefix + "/" + vocab.Fingerprint(unrecorded)
 }
 
-// ConfirmUnrecorded takes the item with an ID off the list.
+// ConfirmUnrecorded takes such an item off the list, or a doubt.
 func ConfirmUnrecorded(p *sheet.Plan, id string) { p.SetValue(confirmationOf(id), "1") }

@@ -118,7 +118,7 @@ func (d *Document) View(from, to, limit int) View {
 func (d *Document) formatOf(i int) property.Look {
 	stored, l := d.Paragraphs()[i].Props(), d.allLabels()[i]
 	props := vocab.Load(stored)
-	if l.List != nil {
+	if l.List != nil && !l.IsOfField {
 		props = l.List.Levels[l.Level].Paragraph.With(props).With(property.Props{"list": d.Effective(stored, "list"), "level": strconv.Itoa(l.Level)})
 	}
 	return property.OfParagraph.Look(props)

@@ -77,6 +77,7 @@ type Catalog struct {
 	DefaultStyle string
 	Styles       map[string]*catalog.Style
 	Lists        map[string]*numbering.List
+	ListNames    map[string]string // the IDs of those that fields may name
 	Kept         []catalog.Kept
 	// Breaks are the numbers of the paragraphs that hold nothing but a section's end. They are not numbered while they are empty.
 	Breaks []int
@@ -110,6 +111,9 @@ func AddCatalog(p *sheet.Plan, file File, c Catalog) {
 	}
 	p.SetValue(importKey, "="+c.DefaultStyle)
 	add(catalog.KeptName, c.Kept)
+	for name, id := range c.ListNames {
+		add(catalog.ListNamePrefix+name, id)
+	}
 	if len(c.Sections) > 0 {
 		add(sectionsKey, c.Sections)
 	}
