@@ -43,6 +43,10 @@ type Received struct {
 	Suggestions int `json:"suggestions"`
 	Untracked   int `json:"untracked"` // of those
 	Comments    int `json:"comments"`
+	// Unmarked means that the file may be another deal's, whose words the next turn would show: ask a person before sending one.
+	// Warning says so in words, or gives another cause for doubt. Of a document's Turns, only the last reply has either.
+	Unmarked bool   `json:"unmarked"`
+	Warning  string `json:"warning"`
 }
 
 func turnPath(doc, turn string) string { return docPath(doc) + "/turns/" + url.PathEscape(turn) }

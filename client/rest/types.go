@@ -413,14 +413,14 @@ type ItemToCheck struct {
 	At       *int     `json:"at,omitzero"` // absent if it is loose
 	Edit     string   `json:"edit"`        // the ID of the edit that left it so; empty if no one edit did
 	ID       string   `json:"id"`
-	Kind     string   `json:"kind"` // that of an object or a field; or bookmark, typed_reference, table, clause, or contents for a table of those
+	Kind     string   `json:"kind"` // that of an object or a field; or bookmark, typed_reference, table, clause, contents for a table of those, or file for the imported one
 	Reason   string   `json:"reason"`
 	Rivals   []string `json:"rivals,omitzero"`    // the other wordings that concurrent edits gave a note
 	State    string   `json:"state"`              // unsure if it is in the text, or loose if it has no place
 	TargetAt *int     `json:"target_at,omitzero"` // where the clause that a typed reference means begins
 	Text     string   `json:"text"`
 	To       int      `json:"to,omitzero"`    // where its words end, if it has any in the text
-	Value    string   `json:"value,omitzero"` // what a reference would read if it followed its target
+	Value    string   `json:"value,omitzero"` // what a reference would read if it followed its target, or an object with its tracked changes accepted
 }
 
 type KeptCatalog struct {
@@ -724,9 +724,11 @@ type PoolAnswer struct {
 type PreviewAnswer struct {
 	Changes   []SentChange  `json:"changes"`
 	Comments  []SentComment `json:"comments"`
-	Cut       bool          `json:"cut"`       // the file has more changes or comments than these
-	Overruled []Overruled   `json:"overruled"` // their undecided changes that go out as rejected by us
+	Cut       bool          `json:"cut"`               // the file has more changes or comments than these
+	Overruled []Overruled   `json:"overruled"`         // their undecided changes that go out as rejected by us
+	Unmarked  bool          `json:"unmarked,omitzero"` // the reply lacks the turn's mark and has untracked changes, so it may be another deal's file
 	Version   string        `json:"version"`
+	Warning   string        `json:"warning,omitzero"` // for a person to read before the next turn is sent
 	Withheld  struct {
 		Comments    int `json:"comments"`
 		Suggestions int `json:"suggestions"` // ours that are undecided
@@ -753,6 +755,7 @@ type ReadAnswer struct {
 
 type Recognised struct {
 	How  string `json:"how"`           // mark if the file says so itself, only if there is no other turn, or else unknown
+	Ours bool   `json:"ours,omitzero"` // it is the very file that a turn gave, so ask a person whether they really sent it back
 	Turn string `json:"turn,omitzero"` // absent if it cannot be told
 }
 
@@ -808,9 +811,11 @@ type Reply struct {
 }
 
 type ReplyCounts struct {
-	Comments    int `json:"comments"` // with the replies to comments
-	Suggestions int `json:"suggestions"`
-	Untracked   int `json:"untracked"` // those of the suggestions that they did not track
+	Comments    int    `json:"comments"` // with the replies to comments
+	Suggestions int    `json:"suggestions"`
+	Unmarked    bool   `json:"unmarked,omitzero"` // the reply lacks the turn's mark and has untracked changes, so it may be another deal's file
+	Untracked   int    `json:"untracked"`         // those of the suggestions that they did not track
+	Warning     string `json:"warning,omitzero"`  // for a person to read before the next turn is sent
 }
 
 type ReserveAnswer struct {
@@ -1288,7 +1293,9 @@ type TurnReply struct {
 	ID          string    `json:"id"`
 	Suggestions int       `json:"suggestions"`
 	Time        time.Time `json:"time"`
-	Untracked   int       `json:"untracked"` // those of the suggestions that they did not track
+	Unmarked    bool      `json:"unmarked,omitzero"` // the reply lacks the turn's mark and has untracked changes, so it may be another deal's file
+	Untracked   int       `json:"untracked"`         // those of the suggestions that they did not track
+	Warning     string    `json:"warning,omitzero"`  // for a person to read before the next turn is sent
 }
 
 type TurnRequest struct {

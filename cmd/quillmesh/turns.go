@@ -5,6 +5,8 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -15,9 +17,15 @@ import (
 func init() {
 	var sending client.Sending
 	var again string
+	var yes bool
 	flags := addClientCommand(&cobra.Command{
 		Use: "send DOC FILE", Short: "Record a turn of a negotiation, and write the Word file for the other side", Args: cobra.ExactArgs(2),
 	}, usualTimeout, func(ctx context.Context, c *client.Client, args []string) error {
+		if again == "" && !yes && !sending.Force {
+			if err := checkLastReply(ctx, c, args[0], sending.ID); err != nil {
+				return err
+			}
+		}
 		return send(ctx, c, args[0], args[1], sending, again)
 	}).Flags()
 	flags.StringVar(&sending.As, "as", "", "the `name` under which our changes are tracked (default: that of the last turn)")
@@ -26,6 +34,8 @@ func init() {
 	flags.StringVar(&again, "turn", "", "record nothing, and write the file of the turn with this `ID` again")
 	// --force sends rival wordings and misplaced notes as they stand. It is off because the other side would read those as ours. See journal/decisions/turns.md.
 	flags.BoolVar(&sending.Force, "force", false, "send even while a conflict or an item to check is open")
+	// --yes sends a turn against a reply that may be another deal's. It is off because that would show its words to the other side. See journal/bugs/0.4/wrong-replies.md.
+	flags.BoolVar(&yes, "yes", false, "confirm that their last answer is the right file, though it has no mark and untracked changes")
 
 	var receiving client.Receiving
 	flags = addClientCommand(&cobra.Command{
@@ -52,6 +62,22 @@ func init() {
 		}
 		return err
 	})
+}
+
+// checkLastReply asks whether one that may be another deal's is the right file, unless the turn has been recorded already.
+func checkLastReply(ctx context.Context, c *client.Client, doc, id string) error {
+	turns, err := c.Turns(ctx, doc)
+	if err != nil || slices.ContainsFunc(turns, func(turn client.Turn) bool { return turn.ID == id }) {
+		return err
+	}
+	for _, turn := range turns {
+		for _, reply := range turn.Replies {
+			if reply.Unmarked {
+				return fmt.Errorf("nothing was sent. %s\nIs the reply %s the right file? If so, add --yes", reply.Warning, reply.ID)
+			}
+		}
+	}
+	return nil
 }
 
 func send(ctx context.Context, c *client.Client, doc, path string, sending client.Sending, id string) error {
@@ -101,5 +127,6 @@ func receive(ctx context.Context, c *client.Client, doc, path string, r client.R
 }
 
 func describeReply(r client.Received) string {
-	return fmt.Sprintf("Suggestions: %d. Of those, untracked: %d. Comments: %d.", r.Suggestions, r.Untracked, r.Comments)
+	counts := fmt.Sprintf("Suggestions: %d. Of those, untracked: %d. Comments: %d.", r.Suggestions, r.Untracked, r.Comments)
+	return strings.TrimSpace(counts + "\n" + r.Warning)
 }

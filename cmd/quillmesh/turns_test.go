@@ -35,4 +35,17 @@ func TestNegotiatingFromTheCommandLine(test *testing.T) {
 	t.says("", "export", "theirs", "unmarked.docx", "--clean")
 	t.refuses("does not say which turn", "receive", "ours", "unmarked.docx")
 	t.says("Suggestions: 0.", "receive", "ours", "unmarked.docx", "--turn", "one")
+	t.refuses("our own copy", "receive", "ours", "1.docx")
+
+	// Another deal's file is taken, but a person must say that it is right before its words go out.
+	t.says("", "import", "other", "1.docx")
+	was, err = c.Read(t.Context(), "other", client.ReadOptions{})
+	t.check(err)
+	_, err = c.Edit(t.Context(), "other", client.Edit{ID: "zed:1", Base: was.Version, Patches: []client.Patch{{Insert: "Zed pays 80. "}}})
+	t.check(err)
+	t.says("", "export", "other", "other.docx", "--clean")
+	t.says("another deal", "receive", "ours", "other.docx", "--turn", "one", "--replace")
+	t.refuses("add --yes", "send", "ours", "3.docx", "--id", "three")
+	t.says("Turn three has version", "send", "ours", "3.docx", "--id", "three", "--yes")
+	t.says("Turn three has version", "send", "ours", "3.docx", "--id", "three")
 }

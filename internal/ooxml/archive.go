@@ -346,11 +346,16 @@ func (c *Copy) Write(name string, write func(*bufio.Writer) error) {
 // firstDay is 1 January 1980. With one date, one version always exports as the same bytes.
 const firstDay, noon = 1<<5 | 1, 12 << 11
 
-// IsUnstampedCopy reports whether a Copy without a stamp wrote a part. Word gives its parts that date too, but never puts their sizes behind them.
+// IsUnstampedCopy reports whether a Copy without a stamp wrote a part.
 func (a *Archive) IsUnstampedCopy(name string) bool {
+	return a.IsCopy(name) && a.byName[strings.ToLower(name)].ModifiedTime == 0
+}
+
+// IsCopy reports whether a Copy wrote a part. Word gives its parts that date too, but never puts their sizes behind them.
+func (a *Archive) IsCopy(name string) bool {
 	const sizesFollow, zipVersion = 8, 20
 	f := a.byName[strings.ToLower(name)]
-	return f != nil && f.ModifiedDate == firstDay && f.ModifiedTime == 0 && f.Flags == sizesFollow && f.CreatorVersion == zipVersion && len(f.Extra) == 0
+	return f != nil && f.ModifiedDate == firstDay && f.Flags == sizesFollow && f.CreatorVersion == zipVersion && len(f.Extra) == 0
 }
 
 // Change rewrites a part. If there is none, it starts from the empty one that is given.

@@ -37,6 +37,12 @@ func (r *Reading) CheckAnswers(sent *Reading, mark Mark, doc Document) error {
 	return nil
 }
 
+// IsAsWritten reports whether this product wrote the file, for either side, and no editor has saved it since.
+func (r *Reading) IsAsWritten() bool { return r.IsCopy(r.main) }
+
+// Marks gives those that the file still has.
+func (r *Reading) Marks() []Mark { return r.marks() }
+
 func (r *Reading) hasMarkOf(sent *Reading, mark Mark) bool {
 	earlier := sent.marks()
 	return slices.ContainsFunc(r.marks(), func(m Mark) bool {

@@ -43,8 +43,9 @@ type Received struct {
 	Pins   []text.Pin
 	Unpins []text.Unpin
 	ReplyCounts
-	Names      []string // theirs
-	IsUnmarked bool
+	Names        []string // theirs
+	IsUnmarked   bool
+	HasUntracked bool // even if an earlier answer to the turn had the same
 	// Unanswered describes the undecided changes that it closes, though they may not have withdrawn them.
 	Unanswered []string
 }
@@ -103,6 +104,7 @@ func Receive(ctx context.Context, doc Document, reviewed review.Text, plan *shee
 	}
 	r, err := compareReply(ctx, doc, reviewed, plan, reply)
 	if err == nil {
+		r.HasUntracked = r.hasUntracked()
 		err = r.dropRepeats()
 	}
 	if err != nil {
@@ -111,6 +113,11 @@ func Receive(ctx context.Context, doc Document, reviewed review.Text, plan *shee
 	r.Unanswered = r.unanswered()
 	r.recordCitations()
 	return r.finish(), nil
+}
+
+func (r *receiver) hasUntracked() bool {
+	return slices.ContainsFunc(r.made, (*review.Suggestion).IsUntracked) ||
+		slices.ContainsFunc(r.earlier, func(s *review.Suggestion) bool { return r.stays[s] && s.IsUntracked() && s.Step() > r.TurnStep })
 }
 
 // compareReply works out which suggestions are to be made, and which stay.

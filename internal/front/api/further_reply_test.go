@@ -58,7 +58,8 @@ func checkAWithdrawal(t *testing.T, d reviewed) {
 	r.want(reply+"r2", edited(t, sent, later...), 201)
 	d.wantPending(t, "person")
 	_, reply = d.sendTurn("t2")
-	r.want(reply+"r3", sent, 201)
+	r.want(reply+"r3", sent, 422, "not_a_reply")
+	r.want(reply+"r3", edited(t, sent), 201)
 	d.wantPending(t)
 }
 

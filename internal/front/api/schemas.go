@@ -20,6 +20,7 @@ var schemaNames = map[string]string{
 	"api.describedPatch":  "EditPatch",
 	"api.editRequest":     "SentEdit",
 	"api.listed":          "ListedDocument",
+	"api.replyAnswer":     "ReplyCounts",
 	"catalog.Kept":        "KeptCatalog",
 	"history.Patch":       "HistoryPatch",
 	"operation.Object":    "SliceObject",

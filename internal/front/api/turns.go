@@ -35,7 +35,12 @@ type turnsAnswer struct {
 
 type previewAnswer struct {
 	Version string `json:"version"`
-	docx.TurnPreview
+	word.Preview
+}
+
+type replyAnswer struct {
+	docx.ReplyCounts
+	word.Caution
 }
 
 var (
@@ -157,7 +162,7 @@ func (s *server) receiveReply(c *call) error {
 	if err != nil {
 		return err
 	}
-	return c.replyCreated(received.IsNew, received.ReplyCounts)
+	return c.replyCreated(received.IsNew, replyAnswer{received.ReplyCounts, received.Caution})
 }
 
 func (s *server) whichTurn(c *call) error {

@@ -85,7 +85,9 @@ func (d *dealer) word() string {
 	return fmt.Sprint("w", d.words)
 }
 
-func (d *dealer) paragraph() string { return d.word() + " " + d.word() + " " + d.word() + " " + d.word() }
+func (d *dealer) paragraph() string {
+	return d.word() + " " + d.word() + " " + d.word() + " " + d.word()
+}
 
 func (d *dealer) contract() (blocks []block) {
 	clause := func() { blocks = append(blocks, block{level: d.IntN(3), cells: [][]string{{d.paragraph()}}}) }

@@ -39,9 +39,11 @@ type step struct {
 	Mark                 docx.Mark `json:",omitzero"`
 
 	// For a reply:
-	Turn       string
-	Counts     docx.ReplyCounts `json:",omitzero"`
-	IsUnmarked bool             `json:",omitzero"`
+	Turn         string
+	Counts       docx.ReplyCounts `json:",omitzero"`
+	IsUnmarked   bool             `json:",omitzero"`
+	HasUntracked bool             `json:",omitzero"`
+	IsOurFile    bool             `json:",omitzero"` // a turn gave the very same
 }
 
 func (s step) isReply() bool { return s.Turn != "" }
@@ -252,16 +254,21 @@ type TurnReply struct {
 	Time time.Time `json:"time"`
 	By   string    `json:"by"`
 	docx.ReplyCounts
+	Caution // only of the last, which is their wording
 }
 
 func (o *Ops) turnsHere(ctx context.Context, q docs.Choice) (turns Turns, err error) {
 	turns.Of, err = o.docs.WithReading(ctx, q, func(_ context.Context, r *replica.Reading) error {
 		n, index := negotiationAt(r, r.At), map[string]int{}
 		turns.NeedsAgainst, turns.IsImported = n.origin() == "", r.Open().PackageBytes() > 0
+		last, _ := n.last(step.isReply)
 		for _, s := range n {
 			if when := time.UnixMilli(s.UnixMS).UTC(); s.isReply() {
 				turn := &turns.List[index[s.Turn]]
-				turn.Replies = append(turn.Replies, TurnReply{s.ID, when, s.By, s.Counts})
+				turn.Replies = append(turn.Replies, TurnReply{ID: s.ID, Time: when, By: s.By, ReplyCounts: s.Counts})
+				if s.ID == last.ID {
+					turn.Replies[len(turn.Replies)-1].Caution = s.caution()
+				}
 			} else {
 				index[s.ID], turns.List = len(turns.List), append(turns.List, Turn{s.ID, s.Version, when, s.By, s.As, s.Against, nil})
 			}

@@ -26,6 +26,7 @@ type Receiving struct {
 // Received answers a Receiving.
 type Received struct {
 	docx.ReplyCounts
+	Caution
 	IsNew bool
 }
 
@@ -44,8 +45,9 @@ func (o *Ops) receiveHere(ctx context.Context, q Receiving) (Received, error) {
 		}
 		last, _ := s.earlier.last(step.isReply)
 		isRepeat := last.Request == wanted.Request
+		_, s.IsOurFile = s.earlier.turnWithFile(hashOf(q.File))
 		if isRepeat && !q.Replace {
-			s.file = q.File
+			s.file, s.IsUnmarked, s.HasUntracked = q.File, last.IsUnmarked, last.caution().Unmarked
 			s.version.EmitAside(s.plan, &s.body)
 			return nil
 		}
@@ -73,7 +75,9 @@ func (o *Ops) receiveHere(ctx context.Context, q Receiving) (Received, error) {
 			theirs, err := returned()
 			ours, failure := sent()
 			if err = cmp.Or(err, failure); err == nil && !q.Force {
-				err = theirs.CheckAnswers(ours, turn.Mark, doc)
+				if err = theirs.CheckAnswers(ours, turn.Mark, doc); err == nil && !isRepeat {
+					err = s.checkNotOurs(ctx, q, theirs, doc)
+				}
 			}
 			return ours, theirs, err
 		}
@@ -82,23 +86,25 @@ func (o *Ops) receiveHere(ctx context.Context, q Receiving) (Received, error) {
 			err = s.earlier.checkReplaces(wanted, received.Unanswered)
 		}
 		s.file, s.Counts, s.Names, s.body.Pins, s.body.Unpins = q.File, received.ReplyCounts, received.Names, received.Pins, received.Unpins
-		s.IsUnmarked = received.IsUnmarked
+		s.IsUnmarked, s.HasUntracked = received.IsUnmarked, received.HasUntracked
 		s.version.EmitAside(s.plan, &s.body)
 		return err
 	})
-	return Received{reply.Counts, isNew}, err
+	return Received{reply.Counts, reply.caution(), isNew}, err
 }
 
 // A recognition asks which turn a file answers, given its marks.
 type recognition struct {
 	Doc   string
 	Marks []docx.Mark
+	File  string // its hash
 }
 
 // Recognised has no turn if that cannot be told.
 type Recognised struct {
 	Turn string `json:"turn,omitzero" jsonschema:"absent if it cannot be told"`
 	How  string `json:"how" jsonschema:"mark if the file says so itself, only if there is no other turn, or else unknown"`
+	Ours bool   `json:"ours,omitzero" jsonschema:"it is the very file that a turn gave, so ask a person whether they really sent it back"`
 }
 
 // recognise reads the marks here, and sends only those on.
@@ -114,7 +120,7 @@ func (o *Ops) recognise(ctx context.Context, q Receiving) (Recognised, error) {
 	if err != nil {
 		return Recognised{}, err
 	}
-	return methodRecognise.On(ctx, o.node, q.Doc, recognition{q.Doc, marks})
+	return methodRecognise.On(ctx, o.node, q.Doc, recognition{q.Doc, marks, hashOf(q.File)})
 }
 
 func (o *Ops) recogniseHere(ctx context.Context, q recognition) (Recognised, error) {
@@ -124,10 +130,12 @@ func (o *Ops) recogniseHere(ctx context.Context, q recognition) (Recognised, err
 	}
 	defer a.Reading.Text.Release()
 	turns := slices.DeleteFunc(negotiationOf(a.Reading), step.isReply)
-	if turn, isMarked := turns.last(func(s step) bool { return slices.Contains(q.Marks, s.Mark) }); isMarked {
-		return Recognised{turn.ID, "mark"}, nil
+	if turn, isOurs := turns.turnWithFile(q.File); isOurs {
+		return Recognised{turn.ID, "mark", true}, nil
+	} else if turn, isMarked := turns.last(func(s step) bool { return slices.Contains(q.Marks, s.Mark) }); isMarked {
+		return Recognised{Turn: turn.ID, How: "mark"}, nil
 	} else if len(turns) == 1 {
-		return Recognised{turns[0].ID, "only"}, nil
+		return Recognised{Turn: turns[0].ID, How: "only"}, nil
 	}
 	return Recognised{How: "unknown"}, nil
 }

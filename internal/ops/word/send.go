@@ -134,7 +134,8 @@ func (o *Ops) nextFileHere(ctx context.Context, q Sending) (file WordFile, err e
 		s := stepping{step: step{UnixMS: o.node.StampMS()}, Reading: r, earlier: negotiationOf(r), version: r.Open(), memory: o.allowance(q.Caller)}
 		defer s.memory.repay()
 		err := o.writeTurn(writing, q, &s)
-		file.Bytes, file.Preview = s.file, s.preview
+		lastReply, _ := s.earlier.last(step.isReply)
+		file.Bytes, file.Preview = s.file, Preview{s.preview, lastReply.caution()}
 		return err
 	})
 	return file, o.work.KeepPage(ctx, q.Caller, &file, err)

@@ -106,7 +106,13 @@ type WordExport struct {
 type WordFile struct {
 	Of      docs.Text // without the text itself
 	Bytes   []byte
-	Preview docx.TurnPreview // of a turn that has not been recorded
+	Preview Preview // of a turn that has not been recorded
+}
+
+// Preview is what a person looks through before a turn goes.
+type Preview struct {
+	docx.TurnPreview
+	Caution // of their last reply
 }
 
 func (f *WordFile) Arrived(time.Time) { f.Of.Staleness = time.Since(f.Of.AsOf) }

@@ -2,10 +2,14 @@
 
 import type { Client } from "./client";
 import { docPath, idInPath } from "./path";
+import type { Recognised, ReplyCounts } from "./rest";
 import type { Suggestion } from "./review";
 
+/** What a person should know of their last answer before a turn is tracked against it. */
+export type Caution = Pick<ReplyCounts, "unmarked" | "warning">;
+
 /** `suggestions` includes those that are `untracked`. */
-export interface Received {
+export interface Received extends Caution {
   suggestions: number;
   untracked: number;
   comments: number;
@@ -41,7 +45,7 @@ export interface TurnTerms {
 }
 
 /** The tracked changes and the comments of the file that a turn would be. */
-export interface TurnPreview {
+export interface TurnPreview extends Caution {
   version: string;
   /** An object reads as U+FFFC. With `format`, only the formatting changes. */
   changes: {
@@ -92,9 +96,13 @@ export class Negotiation {
 
   /** The ID of the turn that a file says it answers. One that does not say may be any file at all. */
   async whichTurn(file: Blob, signal?: AbortSignal): Promise<string | undefined> {
-    const path = `${docPath(this.doc)}/which-turn`;
-    const { turn, how } = await this.client.call<{ turn?: string; how: string }>(path, { method: "POST", body: file }, signal);
+    const { turn, how } = await this.recognise(file, signal);
     return how === "mark" ? turn : undefined;
+  }
+
+  /** Is `whichTurn` with how that was told, and whether it is the very file that we sent. */
+  recognise(file: Blob, signal?: AbortSignal): Promise<Recognised> {
+    return this.client.call<Recognised>(`${docPath(this.doc)}/which-turn`, { method: "POST", body: file }, signal);
   }
 
   /** Makes suggestions of the changes in their file. `force` takes even one that does not seem to be a reply. */

@@ -526,7 +526,7 @@ export interface ItemToCheck {
   /** the ID of the edit that left it so; empty if no one edit did */
   edit: string;
   id: string;
-  /** that of an object or a field; or bookmark, typed_reference, table, clause, or contents for a table of those */
+  /** that of an object or a field; or bookmark, typed_reference, table, clause, contents for a table of those, or file for the imported one */
   kind: string;
   reason: string;
   /** the other wordings that concurrent edits gave a note */
@@ -538,7 +538,7 @@ export interface ItemToCheck {
   text: string;
   /** where its words end, if it has any in the text */
   to?: number;
-  /** what a reference would read if it followed its target */
+  /** what a reference would read if it followed its target, or an object with its tracked changes accepted */
   value?: string;
 }
 
@@ -895,7 +895,11 @@ export interface PreviewAnswer {
   cut: boolean;
   /** their undecided changes that go out as rejected by us */
   overruled: Overruled[];
+  /** the reply lacks the turn's mark and has untracked changes, so it may be another deal's file */
+  unmarked?: boolean;
   version: string;
+  /** for a person to read before the next turn is sent */
+  warning?: string;
   withheld: {
     comments: number;
     /** ours that are undecided */
@@ -926,6 +930,8 @@ export interface ReadAnswer {
 export interface Recognised {
   /** mark if the file says so itself, only if there is no other turn, or else unknown */
   how: string;
+  /** it is the very file that a turn gave, so ask a person whether they really sent it back */
+  ours?: boolean;
   /** absent if it cannot be told */
   turn?: string;
 }
@@ -1004,8 +1010,12 @@ export interface ReplyCounts {
   /** with the replies to comments */
   comments: number;
   suggestions: number;
+  /** the reply lacks the turn's mark and has untracked changes, so it may be another deal's file */
+  unmarked?: boolean;
   /** those of the suggestions that they did not track */
   untracked: number;
+  /** for a person to read before the next turn is sent */
+  warning?: string;
 }
 
 export interface ReserveAnswer {
@@ -1603,8 +1613,12 @@ export interface TurnReply {
   id: string;
   suggestions: number;
   time: string;
+  /** the reply lacks the turn's mark and has untracked changes, so it may be another deal's file */
+  unmarked?: boolean;
   /** those of the suggestions that they did not track */
   untracked: number;
+  /** for a person to read before the next turn is sent */
+  warning?: string;
 }
 
 export interface TurnRequest {

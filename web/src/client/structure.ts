@@ -70,8 +70,11 @@ export interface ItemToCheck {
     | "new_clause"
     | "unseen"
     | "unjudged"
-    | "removed";
-  /** What a reference would read if it followed its target. */
+    | "removed"
+    | "tracked"
+    | "unread"
+    | "uncounted";
+  /** What a reference would read if it followed its target, or an object with its tracked changes accepted. */
   value?: string;
   /** Where the clause that a typed reference means begins. Placing it there makes it a live one. */
   target_at?: number;

@@ -106,8 +106,10 @@ export class NegotiationTools {
     if (turns.length === 0 || !/\.docx$/i.test(file.name)) return openWordFiles(this.visit, files);
     if (files.length > 1) return tell("Drop one answer at a time. To open new documents, drop them on the list of documents.");
     tell(`Reading ${file.name}…`);
-    const turn = await this.negotiation.whichTurn(file, patience());
-    if (turn) await this.receive(file, turns, turn);
+    const { turn = "", how, ours } = await this.negotiation.recognise(file, patience());
+    if (ours)
+      this.askWhichTurn(file, turns, `It is the very file that we sent as ${nameOf(turns, turn)}. Nobody has saved it since.`, true);
+    else if (how === "mark") await this.receive(file, turns, turn);
     else this.askWhichTurn(file, turns, "Nothing in it says that it answers this document.", false);
   }
 
@@ -146,7 +148,7 @@ export class NegotiationTools {
     });
     if (!received) return;
     const age = turn === turns.at(-1)!.id ? "" : ", which is not the latest";
-    tell(`${file.name} answers ${nameOf(turns, turn)}${age}. It has ${describe(received)}.`);
+    tell(`${file.name} answers ${nameOf(turns, turn)}${age}. It has ${describe(received)}. ${received.warning ?? ""}`.trim());
     void this.refresh();
     if (received.suggestions + received.comments === 0) return;
     await this.untilViewHasMore(turns);

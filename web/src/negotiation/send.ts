@@ -70,9 +70,12 @@ export function showSending(
       const preview = await negotiation.preview(terms, signal);
       if (signal.aborted) return;
       localStorage.setItem("firm", terms.as);
-      ready = { ...terms, version: preview.version };
+      const previewed = { ...terms, version: preview.version };
+      const allow = (may: boolean) => button.toggleAttribute("disabled", !(ready = may ? previewed : undefined));
+      allow(!preview.warning);
       const changes = `${preview.cut ? "over " : ""}${plural(preview.changes.length, "tracked change")}`;
-      show(`They will see the agreed text, with ${changes} and ${plural(preview.comments.length, "comment")}.`, ...drawPreview(preview));
+      const said = `They will see the agreed text, with ${changes} and ${plural(preview.comments.length, "comment")}.`;
+      show(said, !!preview.warning && askAboutReply(preview.warning, allow), ...drawPreview(preview));
     } catch (error) {
       if (signal.aborted) return;
       const isUnsettled = isFinal(error) && error.code === "unsettled";
@@ -86,6 +89,13 @@ export function showSending(
   for (const radio of radios) radio.onchange = () => void load();
   if (name.value === "") name.focus();
   void load();
+}
+
+/** Only a person can know whether their last answer is the right file. */
+function askAboutReply(warning: string, allow: (may: boolean) => void): HTMLElement {
+  const box: HTMLInputElement = h("input", { type: "checkbox", onchange: () => allow(box.checked) });
+  const question = h("label", { class: "choice" }, box, "Their last answer is the right file");
+  return h("div", { class: "item" }, h("p", { class: "complaint", role: "alert" }, warning), question);
 }
 
 function drawPreview({ changes, cut, comments, overruled = [], withheld }: TurnPreview): Child[] {

@@ -15,6 +15,10 @@ interface Options<About> {
   /** What its button says, if not the label. */
   action?: string;
   longest?: number;
+  /** The spaces and line ends around the words are part of them. */
+  isExact?: boolean;
+  /** Is told what the box holds, whenever that changes. */
+  changed?(text: string): void;
   /** What to keep with the draft. */
   about?(): About | undefined;
 }
@@ -35,7 +39,7 @@ export class RemarkForm<About = never> {
   constructor(
     label: string,
     private key: string,
-    { send, declines, cancel, mayShare, about, action = label, longest = mostCommentUnits }: Options<About>,
+    { send, declines, cancel, mayShare, about, isExact, changed, action = label, longest = mostCommentUnits }: Options<About>,
   ) {
     const box = h("textarea", { "aria-label": label, placeholder: `${label}…`, rows: 2, required: true, maxlength: longest });
     const draft = JSON.parse(sessionStorage.getItem(key) ?? "{}");
@@ -43,7 +47,7 @@ export class RemarkForm<About = never> {
     const onsubmit = (event: Event) => {
       event.preventDefault();
       if (declines?.()) return;
-      const [text, external] = [box.value.trim().toWellFormed(), this.shared.checked];
+      const [text, external] = [(isExact ? box.value : box.value.trim()).toWellFormed(), this.shared.checked];
       this.clear();
       if (text !== "") send(text, external);
     };
@@ -55,6 +59,7 @@ export class RemarkForm<About = never> {
     this.mayShare = !!mayShare;
     box.oninput = () =>
       box.value ? sessionStorage.setItem(key, JSON.stringify({ text: box.value, about: about?.() })) : sessionStorage.removeItem(key);
+    for (const event of ["input", "focus"]) box.addEventListener(event, () => changed?.(box.value));
     box.onkeydown = (event) => void (event.key === "Enter" && (event.ctrlKey || event.metaKey) && this.dom.requestSubmit());
   }
 

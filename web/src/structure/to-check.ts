@@ -26,6 +26,7 @@ const kinds: Record<string, string> = {
   control: "form field",
   contents: "table of contents",
   hidden: "hidden words",
+  file: "Word file",
 };
 
 const reasons: Record<ItemToCheck["reason"], string> = {
@@ -45,11 +46,15 @@ const reasons: Record<ItemToCheck["reason"], string> = {
   unseen: "These words were moved or rewritten while somebody else formatted them. Format them again if need be.",
   unjudged: "The other side typed this number. Confirm it to let it follow its former clause, or remove it to keep their words.",
   removed: "Somebody removed it, and a change that had not seen that brought it back. Remove it again, or confirm it.",
+  tracked:
+    "It has tracked changes, which cannot be decided here. Confirm it to sign with the first wording. A turn sends them back undecided.",
+  unread: "Look at this in the Word file that was opened, and then confirm it.",
+  uncounted: "Word may count this field in another way. Compare the numbers of the clauses behind it with Word's, and confirm it.",
   in_text: "Word hides these words, but agents can read them. Confirm to take them out of the text.",
 };
 
 const canBePlaced = ({ reason }: Item) => ["moved", "lost", "broken", "renumbered", "torn", "in_cell"].includes(reason);
-const canBeRemoved = ({ kind, place }: Item) => !place || !["table", "clause", "typed_reference", "formatting"].includes(kind);
+const canBeRemoved = ({ kind, place }: Item) => !place || !["table", "clause", "typed_reference", "formatting", "file"].includes(kind);
 
 /** The list To check, grouped by the edit that caused each item, and a mark on each that is in the text. */
 export class ToCheck {
@@ -144,7 +149,7 @@ export class ToCheck {
       canBeRemoved(item) && this.action("Remove", [item], ([now]) => this.remove(now)),
     ];
     const kind = kinds[item.kind] ?? item.kind.replace("_", " ");
-    const words = item.text && h("p", { class: "footnote" }, item.value ? `${item.text} → ${item.value}` : item.text);
+    const words = (item.text || item.value) && h("p", { class: "footnote" }, item.value ? `${item.text} → ${item.value}` : item.text);
     const about = h("p", { class: "why" }, reasons[item.reason]);
     const rivals = (item.rivals ?? []).map((rival) => h("p", { class: "footnote" }, h("em", {}, "Not kept: "), rival));
     return h("div", { class: "card" }, h("h4", {}, kind), words, about, ...rivals, h("div", { class: "row" }, ...buttons));

@@ -886,7 +886,9 @@ PreviewAnswer = TypedDict("PreviewAnswer", {
     "comments": list[SentComment],
     "cut": bool,
     "overruled": list[Overruled],
+    "unmarked": NotRequired[bool],
     "version": str,
+    "warning": NotRequired[str],
     "withheld": dict[str, Any],
 })
 
@@ -910,6 +912,7 @@ ReadAnswer = TypedDict("ReadAnswer", {
 
 Recognised = TypedDict("Recognised", {
     "how": str,
+    "ours": NotRequired[bool],
     "turn": NotRequired[str],
 })
 
@@ -955,7 +958,9 @@ ReplaceRequest = TypedDict("ReplaceRequest", {
 ReplyCounts = TypedDict("ReplyCounts", {
     "comments": int,
     "suggestions": int,
+    "unmarked": NotRequired[bool],
     "untracked": int,
+    "warning": NotRequired[str],
 })
 
 ReserveAnswer = TypedDict("ReserveAnswer", {
@@ -1242,7 +1247,9 @@ TurnReply = TypedDict("TurnReply", {
     "id": str,
     "suggestions": int,
     "time": str,
+    "unmarked": NotRequired[bool],
     "untracked": int,
+    "warning": NotRequired[str],
 })
 
 Turn = TypedDict("Turn", {
