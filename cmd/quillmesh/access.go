@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"quillmesh.dev/quillmesh/client"
+	"quillmesh.dev/quillmesh/internal/identity/access"
 )
 
 func init() {
@@ -57,11 +58,9 @@ func replaceShare(ctx context.Context, c *client.Client, doc string, share clien
 		return err
 	}
 	all, err := c.Shares(ctx, doc)
-	if i := slices.IndexFunc(all.Items, func(s client.Share) bool { return s.ID == share.ID }); i >= 0 {
-		share = all.Items[i] // The node may have mended its spelling.
-	}
+	whom := func(s client.Share) []access.Subject { return access.Subjects([]string{s.Name}, []string{s.Group}) }
 	for _, old := range all.Items {
-		if old.Role != share.Role && old.Name == share.Name && old.Group == share.Group {
+		if old.Role != share.Role && slices.Equal(whom(old), whom(share)) {
 			err = errors.Join(err, c.Unshare(ctx, doc, old.ID))
 		}
 	}

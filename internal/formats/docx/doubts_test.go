@@ -157,3 +157,25 @@ func TestTheirChangeOfAnyOtherFieldsCodeShowsBothCodes(t *testing.T) {
 	n.receive(file)
 	n.wantBothAddresses("in a reply")
 }
+
+func TestTheirChangeOfALinkInANoteOfAReplyShowsBothAddresses(t *testing.T) {
+	noted := func(code string) []byte {
+		f := &markedFile{parts: map[string]string{}}
+		f.relate("footnotes", "footnotes.xml", "<w:footnotes"+declareW+`><w:footnote w:id="1">`+para(linkWith(code))+"</w:footnote></w:footnotes>")
+		return f.assembled(t, para(plain("Fees"), inRun(`<w:footnoteReference w:id="1"/>`)))
+	}
+	n := &talks{opened: open(t, noted(fieldCode(oldLink))), theirs: noted(fieldCode(oldLink))}
+	n.send()
+	n.receive(noted(deletedCode(1, oldLink) + ins(1, fieldCode(newLink))))
+	n.wantBothAddresses("in a note of a reply")
+}
+
+func TestTheirChangeWithinAnObjectOfAReplyIsASuggestionAndNoDoubt(t *testing.T) {
+	boxed := func(runs ...string) []byte { return bodyFile(para(plain("Fees "), textBoxOf(runs...))) }
+	n := &talks{opened: open(t, boxed(plain("Cap 100"))), theirs: boxed(plain("Cap 100"))}
+	n.send()
+	n.want("their changes", n.receive(boxed(plain("Cap "), del(1, plain("100")), ins(1, plain("900")))).Suggestions, 1)
+	n.decideAll(review.Accepted)
+	n.want("the list", n.doubts(), []string(nil))
+	n.want("whether the file for signing has their figure", strings.Contains(partsOf(t, n.export(true))[mainPart], "900"), true)
+}

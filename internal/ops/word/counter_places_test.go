@@ -28,9 +28,10 @@ type block struct {
 
 func (b block) words() string { return strings.Join(slices.Concat(b.cells...), "\n") + "\n" }
 
-// fileOf tracks the deletion of the blocks that say so.
-func fileOf(blocks []block) []byte {
-	const by = ` w:id="1" w:author="Olga"`
+const by = ` w:id="1" w:author="Olga"`
+
+// bodyOf tracks the deletion of the blocks that say so.
+func bodyOf(blocks []block) string {
 	var body strings.Builder
 	for i, b := range blocks {
 		mark, open, end, numbering := "", "<w:r><w:t>", "</w:t></w:r>", ""
@@ -57,14 +58,13 @@ func fileOf(blocks []block) []byte {
 			body.WriteString("</w:tbl>")
 		}
 	}
-	const namespace = ` xmlns:w="http://schemas.openxmlformats.org/wordprocessingml/2006/main"`
-	return prose.Zip(map[string]string{
-		"word/document.xml": "<w:document" + namespace + "><w:body>" + body.String() + "</w:body></w:document>",
-	})
+	return body.String()
 }
 
-func importBlocks(t *testing.T, blocks []block) (*sheet.Sheet, []*review.Suggestion) {
-	imported, err := docx.Import(t.Context(), fileOf(blocks), false, func(int) error { return nil })
+func importBody(t *testing.T, body string) (*sheet.Sheet, []*review.Suggestion) {
+	const namespace = ` xmlns:w="http://schemas.openxmlformats.org/wordprocessingml/2006/main"`
+	file := prose.Zip(map[string]string{"word/document.xml": "<w:document" + namespace + "><w:body>" + body + "</w:body></w:document>"})
+	imported, err := docx.Import(t.Context(), file, false, func(int) error { return nil })
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -146,16 +146,41 @@ func TestACounterToDeletedRowsAndClausesStandsInTheirCellsAndLevels(t *testing.T
 		if len(wanted) == 0 || wanted[len(wanted)-1].isRow {
 			continue // Word needs a paragraph there.
 		}
-		agreed, suggestions := importBlocks(t, blocks)
+		agreed, suggestions := importBody(t, bodyOf(blocks))
 		if len(suggestions) != 1 {
 			t.Fatalf("seed %d: their deletion is %d suggestions", seed, len(suggestions))
 		}
 		c := Counter{New: ours}
 		patch, _ := c.patchOn(suggestions[0])
 		p, err := c.plan(suggestions[0], patch, agreed, 1<<20)
-		right, _ := importBlocks(t, wanted)
+		right, _ := importBody(t, bodyOf(wanted))
 		if got := vocabtest.Show(p.Sheet); err != nil || got != vocabtest.Show(right) {
 			t.Errorf("seed %d: countering %q with %q gives %v\n%s\nand not\n%s", seed, suggestions[0].Changes()[0].Old, ours, err, got, vocabtest.Show(right))
+		}
+	}
+}
+
+func TestACounterNeverRunsIntoTheParagraphBesideIt(t *testing.T) {
+	xml := strings.NewReplacer(
+		"(", "<w:p>", ")", "</w:p>", "[", "<w:r><w:t>", "]", "</w:t></w:r>",
+		"¶-", "<w:pPr><w:rPr><w:del"+by+"/></w:rPr></w:pPr>", "¶+", "<w:pPr><w:rPr><w:ins"+by+"/></w:rPr></w:pPr>",
+		"-[", "<w:del"+by+"><w:r><w:delText>", "-]", "</w:delText></w:r></w:del>", "+[", "<w:ins"+by+"><w:r><w:t>", "+]", "</w:t></w:r></w:ins>",
+		"{", "<w:tbl><w:tr><w:tc>", "|", "</w:tc><w:tc>", "}", "</w:tc></w:tr></w:tbl>",
+	)
+	for _, c := range []struct{ theirs, ours, wanted string }{
+		{"{(¶-[Rent])(-[Monthly-])|([ten])}([Law])", "Yearly", "{([Rent])([Yearly])|([ten])}([Law])"},
+		{"{(¶--[Monthly-])([Rent])|([ten])}([Law])", "Yearly", "{([Yearly])([Rent])|([ten])}([Law])"},
+		{"(¶++[Audit+]){([Rent])|([ten])}([Law])", "No audit", "([No audit]){([Rent])|([ten])}([Law])"},
+		{"(¶+[Fees])(+[Audit+])([Law])", "No audit", "([Fees])([No audit])([Law])"},
+		{"(¶-[Fees])([tax])", " and ", "([Fees and tax])"},
+	} {
+		agreed, suggestions := importBody(t, xml.Replace(c.theirs))
+		counter := Counter{New: c.ours}
+		patch, _ := counter.patchOn(suggestions[0])
+		p, err := counter.plan(suggestions[0], patch, agreed, 1<<20)
+		right, _ := importBody(t, strings.ReplaceAll(xml.Replace(c.wanted), "<w:t>", `<w:t xml:space="preserve">`))
+		if got := vocabtest.Show(p.Sheet); err != nil || got != vocabtest.Show(right) {
+			t.Errorf("countering %s with %q gives %v\n%s", c.theirs, c.ours, err, got)
 		}
 	}
 }
