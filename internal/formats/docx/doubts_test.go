@@ -104,6 +104,13 @@ func redirections() map[string]string {
 	}
 }
 
+func (o opened) linksForSigning() (targets []string) {
+	for _, f := range open(o.TB, o.export(true)).Open(0).AllFields() {
+		targets = append(targets, f.Target)
+	}
+	return targets
+}
+
 func (o opened) wantBothAddresses(where string) {
 	o.Helper()
 	var reasons []string
@@ -137,11 +144,7 @@ func TestTheirChangeOfAFieldsCodeShowsBothAddresses(t *testing.T) {
 
 			for how, o := range map[string]opened{"an import": imported, "a reply": n.opened} {
 				o.decideAll(review.Accepted)
-				var targets []string
-				for _, f := range open(t, o.export(true)).Open(0).AllFields() {
-					targets = append(targets, f.Target)
-				}
-				o.want("the link for signing, after "+how, targets, []string{"https://b.example/"})
+				o.want("the link for signing, after "+how, o.linksForSigning(), []string{"https://b.example/"})
 			}
 		})
 	}
@@ -178,4 +181,27 @@ func TestTheirChangeWithinAnObjectOfAReplyIsASuggestionAndNoDoubt(t *testing.T) 
 	n.decideAll(review.Accepted)
 	n.want("the list", n.doubts(), []string(nil))
 	n.want("whether the file for signing has their figure", strings.Contains(partsOf(t, n.export(true))[mainPart], "900"), true)
+}
+
+func TestAnUndecidedChangeOfAnAddressOutlastsATurn(t *testing.T) {
+	first := bodyFile(para(plain("See "), linkWith(fieldCode(oldLink)), plain(".")))
+	for name, xml := range redirections() {
+		for _, isImported := range []bool{true, false} {
+			t.Run(fmt.Sprint(name, isImported), func(t *testing.T) {
+				file := bodyFile(para(plain("See "), xml, plain(".")))
+				n := &talks{opened: open(t, file), theirs: file}
+				if !isImported {
+					n = &talks{opened: open(t, first), theirs: first}
+					n.send()
+					n.want("the untracked changes", n.receive(file).Untracked, 0)
+				}
+				n.want("what is new in the turn's own file", n.receive(n.send()), ReplyCounts{})
+				n.wantBothAddresses("after a turn")
+				n.decideAll(review.Rejected)
+				n.want("the link for signing", n.linksForSigning(), []string{"https://a.example/"})
+				n.send()
+				n.want("whether our rejection is tracked", len(n.previewed.Changes) > 0, true)
+			})
+		}
+	}
 }

@@ -38,11 +38,12 @@ type draft struct {
 // An atom is some words, an object, a stretch of hidden words, or the end of a paragraph.
 type atom struct {
 	tracking
-	key         string // what is compared: the words, or one character that stands for the rest
-	field       string // see fieldOf
-	run         string // in a note or a header, the XML of the properties of its words
-	code        string // in a note or a header: that of its field, if an export is to write that as one
-	line, piece int32  // An end lies behind its line's last piece.
+	key         string    // what is compared: the words, or one character that stands for the rest
+	field       string    // see fieldOf
+	run         string    // in a note or a header, the XML of the properties of its words
+	code        string    // in a note or a header: that of its field, if an export is to write that as one
+	recoding    *recoding // of its field, if that has a tracked change in its code
+	line, piece int32     // An end lies behind its line's last piece.
 }
 
 func (d *draft) lineOf(a *atom) *line { return &d.lines[a.line] }
@@ -88,7 +89,7 @@ func newDraft(doc *read.Document, f file, lines []line, letters alphabet, inObje
 		passed := 0
 		for j, p := range l.pieces {
 			open.pass(p)
-			a := atom{tracking: p.tracking, field: open.top(), line: int32(i), piece: int32(j)}
+			a := atom{tracking: p.tracking, field: open.top(), recoding: open.recoding(), line: int32(i), piece: int32(j)}
 			switch {
 			case j < passed:
 			case p.isUnseen && p.isShown():
@@ -199,7 +200,21 @@ func (d *draft) relatedTo(object *ooxml.Node) (related []ooxml.Relationship) {
 // A fieldStack has the fields and the wrappers that are open.
 type fieldStack []stackedField
 
+// A recoding is a tracked change of a field's code.
+type recoding struct {
+	by  *revision
+	was string // what fieldOf gives without it
+}
+
+func (s fieldStack) recoding() *recoding {
+	if len(s) == 0 {
+		return nil
+	}
+	return s[len(s)-1].recoding
+}
+
 type stackedField struct {
+	recoding *recoding
 	codes    story.Codes
 	name     string
 	isLocked bool // so no editor works out its words
@@ -215,12 +230,13 @@ func (s fieldStack) top() string {
 func (s *fieldStack) pass(p piece) {
 	isLocked := strings.Contains(p.item[keyXML], "fldLock") && ooxml.Scan(p.item[keyXML], "w:").Peek().Says("fldLock")
 	var codes story.Codes
+	var recoded *recoding
 	push := func(code string) {
 		name := fieldOf(code, s.top())
 		if isLocked && isRecomputedField(name) {
 			name = otherField
 		}
-		*s = append(*s, stackedField{codes, name, isLocked})
+		*s = append(*s, stackedField{recoded, codes, name, isLocked})
 	}
 	switch top := len(*s) - 1; {
 	case p.kind == "":
@@ -231,8 +247,11 @@ func (s *fieldStack) pass(p piece) {
 	case p.kind == vocab.FieldStart || vocab.OpensWrapper(p.kind):
 		push("")
 	case top >= 0 && p.kind == vocab.FieldCode:
-		codes, isLocked, *s = (*s)[top].codes, (*s)[top].isLocked, (*s)[:top]
+		codes, isLocked, recoded, *s = (*s)[top].codes, (*s)[top].isLocked, (*s)[top].recoding, (*s)[:top]
 		codes.Add(p.item[vocab.TextKey], p.inserted != nil, p.deleted != nil)
+		if by := cmp.Or(p.inserted, p.deleted, cmp.Or(recoded, &recoding{}).by); by != nil {
+			recoded = &recoding{by, fieldOf(codes.Agreed, "")}
+		}
 		push(cmp.Or(codes.Proposed, codes.Agreed, p.item[vocab.TextKey])) // A field that is deleted has only the second.
 	case top >= 0 && (p.kind == vocab.FieldEnd || p.kind == vocab.WrapperEnd):
 		*s = (*s)[:top]

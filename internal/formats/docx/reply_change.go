@@ -75,6 +75,18 @@ func (r *receiver) redirection(h collate.Hunk) string {
 	return story.Codes{Agreed: was, Proposed: is}.Describe()
 }
 
+// trackerOfCode is for a hunk that only sends some words elsewhere. It is nil unless a tracked change of their field accounts for that.
+func (r *receiver) trackerOfCode(h collate.Hunk) *revision {
+	if h.New.Len() == 0 || h.Old.Of(r.agreed.Words) != h.New.Of(r.wording.Words) {
+		return nil
+	}
+	tracked, ours := r.wording.atomAt(h.New.From).recoding, r.agreed.atomAt(h.Old.From).field
+	if tracked == nil || leadsTo(tracked.was) != "" && leadsTo(tracked.was) != leadsTo(ours) {
+		return nil
+	}
+	return tracked.by
+}
+
 func (r *receiver) objectRemoved(p *piece, said int) string {
 	words := p.item[vocab.TextKey]
 	if p.note != "" {

@@ -28,7 +28,7 @@ On 29 real files (12 public ones, 10 from trials, and the 7 of those that the te
 A tracked change of a code gave a suggestion with no words and no reason. It now quotes the whole code both ways, even if only one letter is tracked, in the body, in a note and in a reply.
 Trying six ways of tracking one address found a worse fault. In a reply, a deleted code was joined to the inserted one that followed it. Accepting gave the address `https://a.example/"HYPERLINK`. The two codes are now kept apart (`story.Codes`).
 
-**Left:** in a reply such a change is by `Counterparty`, since its words are not tracked.
+It also counted as untracked there, since its words are not tracked. It now has the author of the tracked code, if that accounts for the new address.
 
 ## LISTNUM
 
