@@ -108,7 +108,7 @@ func describe(ctx context.Context, n *lab.Node, path string) any {
 }
 
 func readNegotiations(ctx context.Context, n *lab.Node) map[string]any {
-	paths := []string{"/v1/docs?", "/v1/pool/charges?", "/v1/pool/spend?", "/v1/pool/limit?"}
+	paths := []string{"/v1/docs?", "/v1/pool/charges?", "/v1/pool/spend?", "/v1/pool/limit?", "/v1/pool/holds?"}
 	for _, doc := range []string{savedDeal, loggedDeal} {
 		paths = append(paths, "/v1/docs/"+doc+"/title?", "/v1/docs/"+doc+"/budget?", "/v1/docs/"+doc+"/legal-hold?")
 	}

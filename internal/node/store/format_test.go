@@ -24,7 +24,7 @@ import (
 // -keep-sample keeps disks for later builds to be tested against. Off because it writes to testdata; turn it on for a release that closes a format.
 // Not measured; see journal/decisions/formats-that-grow.md.
 var (
-	keepSample  = flag.String("keep-sample", "", "keep disks in this new folder of testdata, such as format-12")
+	keepSample  = flag.String("keep-sample", "", "keep disks in this new folder of testdata, such as format-13")
 	sampleBuild = flag.String("sample-build", "", "the released program that writes those disks")
 )
 
@@ -74,6 +74,8 @@ func writeSample(ctx context.Context, t *testing.T, stamp string) {
 	writeDeal(ctx, c.Nodes, loggedDeal)
 	writeNegotiation(ctx, c.Nodes, loggedNegotiation)
 	must(0, api.SetLimit(ctx, 7_654_321))
+	writeHold(ctx, c.Nodes[1])
+	defer writeRights(t, stamp)
 	for _, n := range c.Nodes {
 		must(0, os.MkdirAll(filepath.Dir(sampleOf(stamp, n)), 0o755))
 		file := must(os.OpenFile(sampleOf(stamp, n), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644))
@@ -186,7 +188,7 @@ func unpackSample(stamp string, n *lab.Node) {
 func checkSample(t *testing.T, stamp string, fill func(*lab.Node)) {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
-	c := clusterAt(t, lab.Config{Binary: labtest.Binary(t, "faults")}, sampleTaken.Add(time.Hour))
+	c := clusterAt(t, lab.Config{Binary: labtest.Binary(t, "faults")}, sampleOpened(stamp))
 	for _, n := range c.Nodes {
 		fill(n)
 	}
