@@ -13,6 +13,7 @@ func (n *Node) openPolicy(disk kv.Disk) (err error) {
 	n.policy, err = policy.Open(policy.Config{
 		Site:       n.site,
 		Disk:       disk,
+		Format:     n.format,
 		Send:       func(to string, message []byte) { n.links.Send(to, topicPolicy, message) },
 		Cluster:    n.clusterForPolicy,
 		DropSilent: n.dropSilent,

@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
@@ -272,16 +271,8 @@ func hasLaterEntries(t *testing.T, n *lab.Node) bool {
 
 func checkNothingMisread(t *testing.T, cluster *lab.Cluster) {
 	t.Helper()
-	// A node that took something new for damage would have been refilled, and so have passed the audit.
 	for _, n := range cluster.Nodes {
-		log, err := os.ReadFile(n.Log)
-		must(t, err)
-		for line := range strings.Lines(string(log)) {
-			misread := func(sign string) bool { return strings.Contains(line, sign) }
-			if slices.ContainsFunc([]string{"damaged", "malformed", "peer protocol"}, misread) {
-				t.Fatalf("%s says: %s", n, line)
-			}
-		}
+		must(t, labtest.CheckNothingMisread(n))
 		if store.WasSetAside(n.Data) {
 			t.Errorf("%s set its store aside", n)
 		}

@@ -36,6 +36,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/placement"
+	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 const (
@@ -73,6 +74,7 @@ type Cluster struct {
 type Config struct {
 	Site    mesh.Site
 	Disk    kv.Disk
+	Format  *wire.Switch
 	Send    func(to string, message []byte)
 	Cluster func() Cluster
 	// DropSilent asks this node's replicas to drop the sites that are not clear. It lasts for a moment.

@@ -10,6 +10,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/placement"
 	"quillmesh.dev/quillmesh/internal/problem"
+	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 // awaitDurableFor leaves time to answer within the contract's five seconds.
@@ -43,6 +44,8 @@ type Request struct {
 	Change           *access.Change
 	ConfirmsRestores []string
 	Fence
+	// Extension is for what a node must act on, and one of format 12 would confirm and then ignore.
+	Extension wire.Extension
 	// Here accepts that only this node may have it, as at a site that is cut off. The Outcome is then not Confirmed.
 	Here bool
 }
@@ -68,6 +71,11 @@ func (l *List) Offer(ctx context.Context, request Request) (Outcome, error) {
 		return Outcome{}, err
 	}
 	c := content{Revocation: request.Revocation, Change: request.Change, Confirms: request.ConfirmsRestores, Fence: request.Fence}
+	if c.Extension = []byte(request.Extension); request.Extension != "" {
+		if why := l.config.Format.On().Require(wire.Extensions); why != nil {
+			return Outcome{}, why
+		}
+	}
 	isWall := c.Change != nil && c.Change.Doc == "" && !c.Change.Lifts
 	if by := access.CallerIn(ctx); by != nil && (c.revokes() || isWall) {
 		c.By = by.Name
@@ -211,6 +219,14 @@ func (l *List) sendOffer(r record) {
 			l.config.Send(peer.Name, message)
 		}
 	}
+}
+
+// DropSilentFor has every node that answers drop the sites that have gone silent since an Offer was confirmed.
+func (l *List) DropSilentFor(confirmed Outcome) {
+	l.mu.Lock()
+	r, _ := l.records.find(confirmed.record)
+	l.mu.Unlock()
+	l.sendOffer(r)
 }
 
 // dropSilentFor sees to it that no change which a silent site has logged, by a right that the record ends, is committed later.

@@ -25,6 +25,7 @@ type content struct {
 	Withdraws []byte         `json:"withdraws,omitempty"` // the digest of a proposal
 	Restore   string         `json:"restore,omitempty"`   // the ID of a restore of the whole cluster
 	Confirms  []string       `json:"confirms,omitempty"`  // such IDs
+	Extension []byte         `json:"extension,omitempty"` // as in a Request
 }
 
 // shutsOut reports whether it takes a right from someone who did not ask for that, as those who sign out do.

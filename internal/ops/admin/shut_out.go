@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -24,15 +25,15 @@ func (o *Ops) finishShuttingOut(ctx context.Context, r policy.Request, outcome p
 	var steps errgroup.Group
 	steps.Go(func() error { return o.node.Policy().CutOff(ctx, outcome) })
 	steps.Go(func() error {
-		undecided, err := o.awaitLapsed(ctx)
-		if err != nil {
-			return err
-		}
-		for shard := range undecided.Each() {
-			steps.Go(func() error {
-				_, err := methodDecisions.OnShard(ctx, o.node, shard, decisionsQuery{shard, docsOf(r)})
-				return err
-			})
+		// A host may stop after it has saved the record, and before it has answered. It is then dropped, or comes back,
+		// or its shards move. Each of those takes a moment, and then the same questions succeed.
+		for o.awaitEarlierChanges(ctx, docsOf(r)) != nil {
+			o.node.Policy().DropSilentFor(outcome)
+			select {
+			case <-time.After(askAgainAfter):
+			case <-ctx.Done():
+				return ctx.Err()
+			}
 		}
 		return nil
 	})
@@ -40,6 +41,31 @@ func (o *Ops) finishShuttingOut(ctx context.Context, r policy.Request, outcome p
 		return errUnderWay
 	}
 	return nil
+}
+
+const askAgainAfter = 100 * time.Millisecond
+
+// awaitEarlierChanges returns nil once all that was logged by a right which has ended is applied and decided, or cut.
+func (o *Ops) awaitEarlierChanges(ctx context.Context, docs access.Reach) error {
+	undecided, err := o.awaitLapsed(ctx)
+	if err != nil {
+		return err
+	}
+	var shards errgroup.Group
+	for shard, reporter := range undecided {
+		shards.Go(func() error { return o.awaitDecisions(ctx, reporter, decisionsQuery{shard, docs}) })
+	}
+	return shards.Wait()
+}
+
+// awaitDecisions asks this site's host, since that way follows a shard that moves. If its build lacks the call, it asks
+// the host that reported the shard, whose build has it. Any replica's answer will do.
+func (o *Ops) awaitDecisions(ctx context.Context, reporter *directory.Peer, q decisionsQuery) error {
+	_, err := methodDecisions.OnShard(ctx, o.node, q.Shard, q)
+	if node.IsUnknownCall(err) {
+		_, err = methodDecisions.At(ctx, o.node, reporter, q)
+	}
+	return err
 }
 
 // docsOf gives the documents to which a request ends a right.
@@ -56,18 +82,22 @@ type lapsedAnswer struct {
 	Dropped   [mesh.Sites]placement.Set // by site: the shards in which what only it has logged is never committed
 }
 
-// awaitLapsed puts service.Lapsed to every replica, and gives the shards that may hold undecided requests. It does not wait for one that has been dropped,
-// as the Offer has had those of silent nodes be, nor for one of a build that cannot answer.
-func (o *Ops) awaitLapsed(ctx context.Context) (undecided placement.Set, _ error) {
+// awaitLapsed puts service.Lapsed to every replica, and gives the shards that may hold undecided requests, each with a host that said so.
+// It does not wait for one that has been dropped, as the Offer has had those of silent nodes be, nor for one of a build that cannot answer.
+func (o *Ops) awaitLapsed(ctx context.Context) (map[mesh.Shard]*directory.Peer, error) {
+	undecided := map[mesh.Shard]*directory.Peer{}
 	ctx, stopWaiting := context.WithCancel(ctx)
 	defer stopWaiting()
 	var mu sync.Mutex
 	var done [mesh.Sites]placement.Set
 	allDone := func() bool { return done[0]&done[1]&done[2] == placement.All }
-	note := func(site mesh.Site, shards placement.Set, a lapsedAnswer) {
+	note := func(site mesh.Site, host *directory.Peer, shards placement.Set, a lapsedAnswer) {
 		mu.Lock()
 		defer mu.Unlock()
-		done[site], undecided = done[site]|shards, undecided|a.Undecided
+		done[site] |= shards
+		for shard := range a.Undecided.Each() {
+			undecided[shard] = host
+		}
 		for other, dropped := range a.Dropped {
 			done[other] |= dropped
 		}
@@ -83,14 +113,14 @@ func (o *Ops) awaitLapsed(ctx context.Context) (undecided placement.Set, _ error
 					a, err = methodLapsed.At(ctx, o.node, host, shards)
 				}
 				if err == nil || node.IsUnknownCall(err) {
-					note(site, shards, a)
+					note(site, host, shards, a)
 				}
 				return a, err
 			})
 		})
 	}
 	if sites.Wait(); !allDone() {
-		return 0, errUnderWay
+		return nil, errUnderWay
 	}
 	return undecided, nil
 }
