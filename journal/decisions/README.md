@@ -85,6 +85,7 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 - [Turning a format on](format-gate.md): a roll call, a stamp on the store and a label on every message.
 - [Rolling restarts](rolling-restarts.md): a stop hands its shards over, and requests wait for them and follow them.
 - [Formats that can grow](formats-that-grow.md): protobuf for control records, what it costs, and a rolling upgrade to a second build.
+- [Format 13](format-13.md): extensions that cost nothing while empty, kinds that name their format, and an upgrade from the real release.
 - [The disk](disk.md): one Pebble for 64 replicas, and a file for each large value.
   **Partly replaced:** a commit from each replica, by [one for each turn of the node](node-loop.md).
 - [Unequal flags](unequal-flags.md): why the retention of history is one setting, and why the least `--memory` sets every site's limits.
