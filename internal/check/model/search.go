@@ -17,12 +17,17 @@ var ErrTooManyStates = errors.New("the model has more states than were allowed f
 // of maxStates, because it remembers only their 64-bit hashes. A violation is returned as a [*Counterexample].
 func (m Model) Exhaust(maxStates int64) (states int64, err error) {
 	m.tieBreaks = 15
+	return m.exhaustFrom(m.initial(), nil, maxStates)
+}
+
+// exhaustFrom visits every state that can follow the one to which a path has led.
+func (m *Model) exhaustFrom(s state, path []action, maxStates int64) (states int64, err error) {
 	e := &exhaustion{
-		model: &m, maxStates: maxStates, seed: maphash.MakeSeed(),
+		model: m, maxStates: maxStates, seed: maphash.MakeSeed(),
 		visited: make([]atomic.Uint64, maxStates+maxStates/4+1024),
 		busy:    make(chan struct{}, runtime.GOMAXPROCS(0)),
 	}
-	e.handOff(m.initial(), nil)
+	e.handOff(s, path)
 	e.workers.Wait()
 	if failure := e.failure.Load(); failure != nil {
 		err = *failure

@@ -69,7 +69,8 @@ var commands = map[string]func(*scenario, command){
 	"reboot":   each(func(s *scenario, name string) { delete(s.seals, s.site(name).disk) }),
 	"snapshot": each((*scenario).takeSnapshot),
 	"revert":   each((*scenario).revertToSnapshot),
-	"go-back":  each((*scenario).startOnFirstMachine),
+	"machine":  func(s *scenario, c command) { s.disks[c.options["as"]] = s.site(c.words[0]).disk },
+	"go-back":  (*scenario).startOnEarlierMachine,
 
 	"retire":   each(func(s *scenario, name string) { s.named(name).hosted[0].Retire() }),
 	"override": func(s *scenario, c command) { s.named(c.words[0]).hosted[0].Override(s.site(c.options["gone"]).id) },

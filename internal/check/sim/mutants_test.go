@@ -14,6 +14,7 @@ func (m mutant) because(redundant string) mutant {
 var (
 	neverStop          = change{"core/view/machine.go", "if m.state.replaced(m.config.Site, state) {", "if false {"}
 	joinUnregistered   = change{"core/view/proposal.go", "!state.Installed.IsZero() && p.Registrations[s].Incarnation != state.Incarnation {", "state == nil {"}
+	joinReplaced       = change{"core/view/proposal.go", "if state.replaced(s, &r.states[other]) {", "if other == s {"}
 	anyRegistrationAge = change{"core/view/proposal.go", " && !state.Installed.Less(p.Registrations[site].Since)", ""}
 	anyFingerprint     = change{"core/view/state.go", "seen == s.fingerprint() &&", "seen.Incarnation == s.Incarnation &&"}
 )
@@ -37,8 +38,8 @@ var mutants = []mutant{
 		change{"core/replica/replica.go", "\treturn r, nil\n", "\tr.view.TrustDisk()\n\treturn r, nil\n"},
 		change{"core/view/machine.go", "// Start is called once", "func (m *Machine) TrustDisk() {\nif !m.current.Ballot.IsZero() && !m.learner {\nm.state.Installed, m.state.Incarnation = m.state.View, m.state.Registrations[m.config.Site].Incarnation\nm.synced = m.state\n}\n}\n\n// Start is called once"}),
 	one("anypair", "core/view/proposal.go", "return p.recovered(site, state) && free", "return free"),
-	all("noregistrations", neverStop, joinUnregistered, anyRegistrationAge),
-	all("nofence", neverStop, joinUnregistered),
+	all("noregistrations", neverStop, joinUnregistered, joinReplaced, anyRegistrationAge),
+	all("nofence", neverStop, joinUnregistered, joinReplaced),
 	all("noregistrationage", anyRegistrationAge),
 	all("nocas", anyFingerprint),
 	one("cachedstates", "core/view/propose.go", "!m.changedAt.IsZero() && other.askedAt.Instant() <= m.changedAt.Instant()", "other.askedAt.IsZero()"),
@@ -156,6 +157,8 @@ var mutants = []mutant{
 	one("seal-forgets-votes", "core/view/seal.go", ", Voted: s.Voted}", "}"),
 	one("seal-promises-for-the-last-process", "core/view/state.go", "s.Disk + s.Resumed", "s.Disk"),
 	one("seal-vouches-for-its-partner", "core/view/seal.go", " && s.Resumed == 0", ""),
+	one("seal-outranks-a-later-view", "core/view/state.go", " || s.Installed.Less(other.Installed)", ""),
+	one("seal-forgets-a-view-on-one-timeline", "core/view/promises.go", " || p.mayForgetAView()", ""),
 	one("no-successor", "core/view/handoff.go", "failed || m.state.Installed.IsZero()", "true"),
 	one("two-successors", "core/replica/handoff.go", "*p = Predecessor{handoff: view.Handoff{Votes: h.Votes}}", ""),
 	all("successor-without-tail",

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"io"
 	"testing"
 	"time"
@@ -46,12 +47,13 @@ func (s *scenario) revertToSnapshot(name string) {
 	s.setClock(site, s.snapshot.at-s.now)
 }
 
-// startOnFirstMachine leaves the site's process, if it has one, as a zombie.
-func (s *scenario) startOnFirstMachine(name string) {
-	site := s.site(name)
+// startOnEarlierMachine takes the site's first machine, unless another is named.
+// It leaves the site's process, if it has one, as a zombie.
+func (s *scenario) startOnEarlierMachine(c command) {
+	site := s.site(c.words[0])
 	if site.process != nil {
 		site.process.linger()
 	}
-	site.disk = s.processes[site.id].disk
+	site.disk = cmp.Or(s.disks[c.options["to"]], s.processes[site.id].disk)
 	s.start(site.id)
 }

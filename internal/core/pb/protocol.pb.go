@@ -1671,6 +1671,8 @@ type Promises_Promise struct {
 	Backs         bool                   `protobuf:"varint,8,opt,name=backs,proto3" json:"backs,omitempty"`
 	AllBacked     bool                   `protobuf:"varint,9,opt,name=all_backed,json=allBacked,proto3" json:"all_backed,omitempty"`
 	Backed        []uint64               `protobuf:"varint,10,rep,packed,name=backed,proto3" json:"backed,omitempty"`
+	TellsResumed  bool                   `protobuf:"varint,11,opt,name=tells_resumed,json=tellsResumed,proto3" json:"tells_resumed,omitempty"`
+	Resumed       bool                   `protobuf:"varint,12,opt,name=resumed,proto3" json:"resumed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1759,6 +1761,20 @@ func (x *Promises_Promise) GetBacked() []uint64 {
 		return x.Backed
 	}
 	return nil
+}
+
+func (x *Promises_Promise) GetTellsResumed() bool {
+	if x != nil {
+		return x.TellsResumed
+	}
+	return false
+}
+
+func (x *Promises_Promise) GetResumed() bool {
+	if x != nil {
+		return x.Resumed
+	}
+	return false
 }
 
 var File_internal_core_pb_protocol_proto protoreflect.FileDescriptor
@@ -1867,10 +1883,10 @@ const file_internal_core_pb_protocol_proto_rawDesc = "" +
 	"\x05voted\x18\x02 \x03(\x04R\x05voted\x12\x1c\n" +
 	"\tcontinues\x18\x03 \x01(\rR\tcontinues\x12+\n" +
 	"\askipped\x18\x04 \x03(\v2\x11.quillmesh.BallotR\askipped\x12\x18\n" +
-	"\acounted\x18\x05 \x01(\x04R\acounted\"\xe6\x02\n" +
+	"\acounted\x18\x05 \x01(\x04R\acounted\"\xa5\x03\n" +
 	"\bPromises\x12/\n" +
 	"\bproposal\x18\x01 \x01(\v2\x13.quillmesh.ProposalR\bproposal\x127\n" +
-	"\bpromises\x18\x02 \x03(\v2\x1b.quillmesh.Promises.PromiseR\bpromises\x1a\xef\x01\n" +
+	"\bpromises\x18\x02 \x03(\v2\x1b.quillmesh.Promises.PromiseR\bpromises\x1a\xae\x02\n" +
 	"\aPromise\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12%\n" +
 	"\x04view\x18\x02 \x01(\v2\x11.quillmesh.BallotR\x04view\x12\x12\n" +
@@ -1881,7 +1897,9 @@ const file_internal_core_pb_protocol_proto_rawDesc = "" +
 	"\n" +
 	"all_backed\x18\t \x01(\bR\tallBacked\x12\x16\n" +
 	"\x06backed\x18\n" +
-	" \x03(\x04R\x06backedJ\x04\b\x04\x10\x05J\x04\b\x06\x10\a\"4\n" +
+	" \x03(\x04R\x06backed\x12#\n" +
+	"\rtells_resumed\x18\v \x01(\bR\ftellsResumed\x12\x18\n" +
+	"\aresumed\x18\f \x01(\bR\aresumedJ\x04\b\x04\x10\x05J\x04\b\x06\x10\a\"4\n" +
 	"\aRefusal\x12)\n" +
 	"\x06ballot\x18\x01 \x01(\v2\x11.quillmesh.BallotR\x06ballot\"\xec\x01\n" +
 	"\aHandoff\x12&\n" +

@@ -57,6 +57,7 @@ func (m *Machine) Promise(p *Proposal, working bool) {
 	own := Promise{View: m.current.Ballot, Held: logs.Held(), Known: logs.VotedByTwo(), Votes: m.votes()}
 	own.Backs, own.AllBacked, own.Backed = true, m.current.AllBack, logs.Backed()
 	own.Votes.Continues = continues
+	own.TellsResumed, own.Resumed = true, m.state.Resumed != 0
 
 	promises, last := &Promises{Proposal: p}, m.change
 	m.change = change{

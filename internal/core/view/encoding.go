@@ -250,6 +250,7 @@ func (p *Promises) Write(w *wire.Writer) {
 			Site: uint32(s), View: promise.View.Proto(), Held: pb.Numbers(promise.Held),
 			Votes: promise.Votes.proto(), Known: pb.Numbers(promise.Known),
 			Backs: promise.Backs, AllBacked: promise.AllBacked, Backed: pb.Numbers(promise.Backed),
+			TellsResumed: promise.TellsResumed, Resumed: promise.Resumed,
 		})
 	}
 	pb.Write(w, m)
@@ -265,6 +266,7 @@ func ReadPromises(r *wire.Reader) Promises {
 			View: ballotOf(promise.GetView()), Held: pb.Vector(promise.GetHeld()),
 			Votes: d.votes(promise.GetVotes()), Known: pb.Vector(promise.GetKnown()),
 			Backs: promise.GetBacks(), AllBacked: promise.GetAllBacked(), Backed: pb.Vector(promise.GetBacked()),
+			TellsResumed: promise.GetTellsResumed(), Resumed: promise.GetResumed(),
 		})
 	}
 	if d.Err() != nil || p.From&^p.Proposal.Members != 0 {

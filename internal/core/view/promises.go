@@ -37,6 +37,9 @@ type Promise struct {
 	Backs     bool        // its disk backs an entry before it votes for it or counts it, which release 0.3 does not
 	AllBacked bool        // View.AllBack, which that release drops
 	Backed    mesh.Vector // in View
+
+	Resumed      bool // on a seal, since it last installed a view
+	TellsResumed bool // its build reads and sets Resumed, which those before 0.4 do not
 }
 
 // Votes is what a site has voted for, as far as one of its incarnations knows.
@@ -104,7 +107,7 @@ func (p *Promises) next(base *View, start mesh.Vector) View {
 	for s := range proposal.Members.All() {
 		next.Disks[s] = proposal.Registrations[s].Disk
 	}
-	if proposal.beginsTimeline() {
+	if proposal.beginsTimeline() || p.mayForgetAView() {
 		next.forkFrom(base, Timeline(proposal.digest()))
 	}
 	if proposal.Override {

@@ -63,6 +63,31 @@ func TestASealNamesOnlyAnInstallThatIsOnDisk(t *testing.T) {
 	}
 }
 
+func TestAViewBeginsATimelineIfAResumedReplicasPartnerHasStartedAfresh(t *testing.T) {
+	for name, test := range map[string]struct {
+		change func(*Promises)
+		want   bool
+	}{
+		"as it is":                  {func(*Promises) {}, true},
+		"A has kept running":        {func(p *Promises) { p.Of[a].Resumed = false }, false},
+		"A is not pledged":          {func(p *Promises) { p.Proposal.Fingerprints[a].Pledge = 0 }, false},
+		"A is pledged to C":         {func(p *Promises) { p.Proposal.Fingerprints[a].Pledge = mesh.SiteSetOf(a, c) }, false},
+		"C runs an earlier release": {func(p *Promises) { p.Of[c].TellsResumed = false }, false},
+	} {
+		base := View{Ballot: Ballot{Round: 1}, Timeline: 7}
+		p := &Promises{Proposal: &Proposal{Ballot: Ballot{Round: 2}, Members: mesh.Everyone}}
+		p.Proposal.Fingerprints[a] = Fingerprint{Installed: base.Ballot, Pledge: mesh.SiteSetOf(a, b)}
+		p.Proposal.Fingerprints[c] = Fingerprint{Installed: base.Ballot}
+		for s := range mesh.Everyone.All() {
+			p.add(s, Promise{View: base.Ballot, TellsResumed: true, Resumed: s == a})
+		}
+		test.change(p)
+		if got := p.next(&base, mesh.Vector{}).Timeline != base.Timeline; got != test.want {
+			t.Errorf("%s: it begins a timeline: %v", name, got)
+		}
+	}
+}
+
 // The last process may have sent entries for that view, and then lost its promise with its unsynced writes.
 func TestAProposalNamesTheProcessThatResumed(t *testing.T) {
 	seal := &Seal{Incarnation: 1, Installed: Ballot{Round: 1}}

@@ -10,10 +10,25 @@ import (
 // and after a fork both histories use the same places for different entries.
 
 // Timeline names a stretch of history. A new one begins wherever committed entries may have been lost:
-// at an override, and when two sites start afresh, since both their disks may be old copies.
+// at an override, and when two sites start afresh, since both their disks may be old copies. See also mayForgetAView.
 type Timeline uint32
 
 func (p *Proposal) beginsTimeline() bool { return p.Override || p.comingFrom(Ballot{}).Len() >= 2 }
+
+// mayForgetAView reports whether a replica has resumed while pledged to a partner that has started afresh.
+// Its seal may be on a machine that its site had left, and its partner's disk may be old. Then no participant knows
+// of the views that the two sites formed meanwhile, whose ballots may be the higher, so this view begins a timeline too.
+// All participants must come to the same view, so the rule is off beside one whose build lacks it.
+func (p *Promises) mayForgetAView() bool {
+	afresh, may := p.Proposal.comingFrom(Ballot{}), false
+	for s, promise := range p.Of {
+		if !promise.TellsResumed {
+			return false
+		}
+		may = may || promise.Resumed && p.Proposal.Fingerprints[s].Pledge&afresh != 0
+	}
+	return may
+}
 
 // Fork is where a view's history left an earlier timeline.
 type Fork struct {
