@@ -195,6 +195,11 @@ test("an uncertain write does not pass for one that was refused", async (t) => {
   await assert.rejects(client.edit("d", edit), isRefusal);
 });
 
+test("a write whose ID is in use does not pass for one that was refused", async (t) => {
+  const { url } = await node(t, [409, { code: "id_reused" }]);
+  await assert.rejects(new Client({ urls: [url] }).edit("d", edit), (error) => !isRefusal(error));
+});
+
 test("a watch does not start at a site that lacks the client's edit", async (t) => {
   const behind = await node(t, [200, { version: "v1" }], [503, { code: "behind" }]);
   const current = await node(t, [200, {}], [404, {}], [200, {}], [404, {}]);

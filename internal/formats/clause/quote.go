@@ -1,6 +1,8 @@
 package clause
 
 import (
+	"unicode/utf8"
+
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
@@ -23,10 +25,17 @@ const (
 // Several have their first words and their context. A single one has all of its words, unless those are exactly the quotation.
 type Places []Match
 
-func (t *scan) places(quotation string, from, to int) (places Places) {
+func (t *scan) places(quotation string, exact bool, from, to int) (places Places) {
 	wanted := text.Unified(quotation)
 	for w := range t.occurrences(wanted, true, 1, from, to) {
-		places = append(places, t.matchAt(w, wanted, to))
+		m := t.matchAt(w, wanted, to)
+		if exact {
+			var found bool
+			if m, found = t.exactlyAt(m, quotation, to); !found {
+				continue
+			}
+		}
+		places = append(places, m)
 		if len(places) == shownMatches {
 			break
 		}
@@ -43,6 +52,17 @@ func (t *scan) places(quotation string, from, to int) (places Places) {
 		}
 	}
 	return places
+}
+
+// exactlyAt finds a quotation's very characters where a match begins. A line end there may be two, and the quotation only the second.
+func (t *scan) exactlyAt(m Match, quotation string, to int) (_ Match, found bool) {
+	length := utf8.RuneCountInString(quotation)
+	for _, at := range []int{m.From, m.From + 1} {
+		if at+length <= min(to, m.To) && t.spend(matchWork+len(quotation)) && t.Text(at, at+length) == quotation {
+			return Match{From: at, To: at + length}, true
+		}
+	}
+	return Match{}, false
 }
 
 // Only returns the one place, or the refusal if there is none or there are several.

@@ -18,6 +18,8 @@ type Question struct {
 	Outline   *OutlineQuery `json:",omitempty"`
 	Search    *SearchQuery  `json:",omitempty"`
 	Quotation string        `json:",omitempty"`
+	// Exact counts only the places that have the quotation's own forms of quotes, spaces and line ends.
+	Exact bool `json:",omitempty"`
 }
 
 // Answer has the part that its Question asked for.
@@ -70,7 +72,7 @@ func Ask(r *text.Reader, v *stored.Version, q Question, beginHeavy func() error)
 	case q.Search != nil:
 		a.Found = t.search(*q.Search, from, to)
 	case q.Quotation != "":
-		a.Places = t.places(q.Quotation, from, to)
+		a.Places = t.places(q.Quotation, q.Exact, from, to)
 	}
 	if t.err != nil {
 		return Answer{}, t.err

@@ -123,12 +123,11 @@ func (s *server) replace(c *call) error {
 
 // locate also gives the request as it would be had it quoted the text's own forms of quotes, spaces and line ends.
 func (s *server) locate(c *call, r replaceRequest) (at int, found replaceRequest, err error) {
-	question := clause.Question{From: min(r.From, maxOffset), To: min(r.To, maxOffset), Quotation: r.Old}
-	result, err := docs.InspectOp.Do(&c.req, docs.Inspection{Doc: c.doc, At: r.Base, Caller: c.who.name(), Question: question})
+	places, err := c.placesOf(r, false)
 	if err != nil {
 		return 0, r, err
 	}
-	place, err := result.Answer.Places.Only()
+	place, err := places.Only()
 	if err != nil { // Even "no match" tells something of the text.
 		err = cmp.Or(s.recordQuoting(c, c.doc), err)
 	}
@@ -138,18 +137,44 @@ func (s *server) locate(c *call, r replaceRequest) (at int, found replaceRequest
 	return place.From, r, err
 }
 
+func (c *call) placesOf(r replaceRequest, exact bool) (clause.Places, error) {
+	question := clause.Question{From: min(r.From, maxOffset), To: min(r.To, maxOffset), Quotation: r.Old, Exact: exact}
+	result, err := docs.InspectOp.Do(&c.req, docs.Inspection{Doc: c.doc, At: r.Base, Caller: c.who.name(), Question: question})
+	return result.Answer.Places, err
+}
+
+func (r replaceRequest) patchesAt(at int) []docs.Patch {
+	return []docs.Patch{{At: at, Delete: utf8.RuneCountInString(r.Old), Insert: *r.New}}
+}
+
+// retryAsExact is for a replace that was refused for its ID, and so cannot be applied. It tries the patch that
+// releases 0.1 and 0.2 made, which matched a quotation exactly. The history cannot show that, since 0.1 kept none.
+func (c *call) retryAsExact(edit docs.Edit, request replaceRequest, refusal error) (docs.Ack, error) {
+	places, err := c.placesOf(request, true)
+	if err != nil && !problem.IsRefusal(err) {
+		return docs.Ack{}, err
+	} else if len(places) != 1 {
+		return docs.Ack{}, refusal
+	}
+	edit.Patches = request.patchesAt(places[0].From)
+	return docs.EditInTimeOp.Do(&c.req, edit)
+}
+
 // mergeReplacement makes the edit, or else finds out whether an earlier copy of the request did.
 func (s *server) mergeReplacement(c *call, edit docs.Edit, request replaceRequest) (ack docs.Ack, err error) {
 	send := func(_ context.Context, edit docs.Edit) (docs.Ack, error) { return docs.EditInTimeOp.Do(&c.req, edit) }
 	at, found, failure := s.locate(c, request)
 	if failure == nil {
-		edit.Patches = []docs.Patch{{At: at, Delete: utf8.RuneCountInString(found.Old), Insert: *found.New}}
+		edit.Patches = found.patchesAt(at)
 		ack, err = send(c.req.Context, edit)
 	} else {
 		ack, err = docs.AckIfApplied(c.req.Context, edit, failure, send)
 	}
 	isAsQuoted := failure == nil && found.Old == request.Old // Every build has made the same patch of that.
 	if isAsQuoted || !problem.Has(err, problem.IDReused) {
+		return ack, err
+	}
+	if ack, err = c.retryAsExact(edit, request, err); !problem.Has(err, problem.IDReused) {
 		return ack, err
 	}
 	old := past.OldReplace{
