@@ -92,6 +92,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Erased text is still in this node's files. Look for a slow backup of its disk, and for errors in its log.
+      - alert: QuillmeshDamagedStoreKept
+        expr: quillmesh_overdue_damaged_stores > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: A damaged store may still hold erased text. Run quillmesh status at this node, which names its folder.
       - alert: QuillmeshCertificateExpiring
         expr: quillmesh_certificate_expiry_timestamp_seconds - time() < 30 * 24 * 3600
         for: 1m

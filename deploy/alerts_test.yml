@@ -204,6 +204,18 @@ tests:
               summary: Erased text is still in this node's files. Look for a slow backup of its disk, and for errors in its log.
   - interval: 1m
     input_series:
+      - {series: 'quillmesh_overdue_damaged_stores{instance="well"}', values: '0x20'}
+      - {series: 'quillmesh_overdue_damaged_stores{instance="troubled"}', values: '1x20'}
+    alert_rule_test:
+      - {alertname: QuillmeshDamagedStoreKept, eval_time: 30s}
+      - alertname: QuillmeshDamagedStoreKept
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {instance: troubled, severity: critical}
+            exp_annotations:
+              summary: A damaged store may still hold erased text. Run quillmesh status at this node, which names its folder.
+  - interval: 1m
+    input_series:
       - {series: 'quillmesh_certificate_expiry_timestamp_seconds{instance="well"}', values: '2700000x20'}
       - {series: 'quillmesh_certificate_expiry_timestamp_seconds{instance="troubled"}', values: '2500000x20'}
     alert_rule_test:

@@ -66,19 +66,21 @@ func (n *Node) emptyLeftovers(ctx context.Context) {
 	heldElsewhere := func(shard mesh.Shard) bool {
 		return n.othersSupersedeLeftovers(shard) || time.Since(began) > leftoversWait && n.anotherSiteIsFull(shard)
 	}
+	defer n.overdueLeftovers.set(nil)
 	for ticks := time.Tick(2 * time.Second); len(store.Leftovers(n.config.Dir)) > 0; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticks:
 		}
-		if !leftoversMustGo(n.Status(ctx).Shards, heldElsewhere) {
-			continue
+		shards := n.Status(ctx).Shards
+		if leftoversMustGo(shards, heldElsewhere) {
+			slog.Warn("deleting the stores that were set aside, because they may hold an erased document")
+			if err := store.RemoveLeftovers(n.config.Dir); err != nil {
+				slog.Error("erased text may still be in this node's files: trying again", "error", err)
+			}
 		}
-		slog.Warn("deleting the stores that were set aside, because they may hold an erased document")
-		if err := store.RemoveLeftovers(n.config.Dir); err != nil {
-			slog.Error("erased text may still be in this node's files: trying again", "error", err)
-		}
+		n.overdueLeftovers.set(overdueAmong(store.Leftovers(n.config.Dir), began, shards))
 	}
 }
 

@@ -63,6 +63,8 @@ type Node struct {
 	group   *group.Group
 	prober  *prober
 
+	overdueLeftovers overdueLeftovers
+
 	// What it knows of the cluster, and what its replicas share.
 	urls   heardURLs
 	runner *loop.Runner

@@ -76,6 +76,5 @@ func (n *Runtime) hasHostElsewhere(shard mesh.Shard) bool {
 	if !n.replicas.Ready() || n.Hosted().Has(shard) {
 		return n.mayPassOn(about(shard).Shards)
 	}
-	one := mesh.Everyone.Without(n.site).First()
-	return n.isUp(n.HostAt(one, shard)) && n.isUp(n.HostAt(mesh.Third(n.site, one), shard))
+	return n.otherSitesAnswerFor(shard)
 }

@@ -131,6 +131,7 @@ func (n *Node) Status(ctx context.Context) Status {
 	s.Waiting = append(s.Waiting, n.describeDisplaced()...)
 	s.Waiting = append(s.Waiting, n.describeBadDisks(s.Shards)...)
 	s.Waiting = append(s.Waiting, describeGivenUp(s.Shards)...)
+	s.Waiting = append(s.Waiting, describeOverdue(n.overdueLeftovers.get())...)
 	s.Waiting = append(s.Waiting, n.silentWitnesses(&s, layout)...)
 	for _, node := range s.Awaited {
 		s.Waiting = append(s.Waiting, node.String())
@@ -208,7 +209,7 @@ func (n *Node) describeHere(context.Context, struct{}) (shards []ShardStatus, _ 
 		if status.Retired {
 			s.Retired = n.directory.SiteNames(mesh.Everyone &^ status.Members)[0]
 		}
-		if planned := n.replicas.Planned(shard); planned != n.Name() {
+		if planned := n.replicas.Planned(shard); planned != n.Name() && n.otherSitesAnswerFor(shard) {
 			s.MovingTo = planned
 		}
 		shards, lacksBytes = append(shards, s), lacksBytes+condition.LacksBytes
@@ -219,6 +220,12 @@ func (n *Node) describeHere(context.Context, struct{}) (shards []ShardStatus, _ 
 		}
 	}
 	return shards, nil
+}
+
+// otherSitesAnswerFor reports whether both other hosts of a shard are up. If not, it does not move: see placement.Mover.
+func (n *Runtime) otherSitesAnswerFor(shard mesh.Shard) bool {
+	one := mesh.Everyone.Without(n.site).First()
+	return n.isUp(n.HostAt(one, shard)) && n.isUp(n.HostAt(mesh.Third(n.site, one), shard))
 }
 
 func stateOf(c *replica.Condition) string {

@@ -27,8 +27,10 @@ export async function startCluster(...flags: string[]) {
     async order(
       action: "cut" | "heal" | "kill" | "stop" | "wipe" | "restart" | "pause" | "resume",
       site?: { name: string },
+      other?: { name: string },
     ): Promise<void> {
-      const request = { method: "POST", headers: { "Content-Type": "application/json" }, body: JSON.stringify({ target: site?.name }) };
+      const body = JSON.stringify({ target: site?.name, other: other?.name });
+      const request = { method: "POST", headers: { "Content-Type": "application/json" }, body };
       const response = await fetch(`${state.control}/${action}`, request);
       if (!response.ok) throw new Error(`${action}: ${await response.text()}`);
     },

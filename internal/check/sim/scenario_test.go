@@ -189,7 +189,7 @@ func reason(err error) string {
 	}{
 		{replica.ErrFenced, "fenced"}, {replica.ErrAbandoned, "its history was given up"},
 		{view.ErrNoQuorum, "no quorum"}, {view.ErrLostDisks, "two disks are lost"}, {view.ErrFounded, "the shard is not new"},
-		{view.ErrDiverged, "two histories"},
+		{view.ErrDiverged, "two histories"}, {view.ErrRetired, "no quorum"},
 	} {
 		if strings.Contains(err.Error(), known.err.Error()) {
 			return known.short

@@ -109,12 +109,15 @@ type clusterAnswer struct {
 	Waiting    []string      `json:"waiting,omitempty"`
 	Clocks     []string      `json:"clocks,omitempty" jsonschema:"a warning for each clock that disagrees with the cluster's time"`
 	Sites      []siteSummary `json:"sites"`
+
+	WaitingShards int `json:"waiting_shards,omitzero" jsonschema:"how many of the 64 shards take no edits at this site"`
 }
 
 type siteSummary struct {
 	Name    string        `json:"name"`
 	Up      bool          `json:"up"`
 	Relayed bool          `json:"relayed,omitzero" jsonschema:"reached only through the third site"`
+	Awaited bool          `json:"awaited,omitzero" jsonschema:"shards here take no edits until a silent node of that site answers"`
 	RTTMS   float64       `json:"rtt_ms"`
 	LagMS   int64         `json:"lag_ms" jsonschema:"for this node's own site, its staleness; for another, the one-way delay"`
 	Behind  int64         `json:"behind" jsonschema:"entries that it lacks"`
@@ -133,6 +136,11 @@ func (s *server) cluster(c *call) error {
 	for _, site := range status.Sites {
 		answer.Sites = append(answer.Sites, summarise(status, site))
 	}
+	for _, shard := range status.Shards {
+		if shard.Waiting != "" {
+			answer.WaitingShards++
+		}
+	}
 	return c.reply(answer)
 }
 
@@ -148,6 +156,7 @@ func summarise(status node.Status, site string) siteSummary {
 			summary.RTTMS = max(summary.RTTMS, n.RoundTripMS)
 		}
 	}
+	summary.Awaited = slices.ContainsFunc(status.Awaited, func(a node.AwaitedNode) bool { return a.Site == site })
 	summary.Relayed, summary.LagMS = summary.Up && !direct, int64(summary.RTTMS/2)
 	for _, shard := range status.Shards {
 		summary.Behind += shard.Lag[site]

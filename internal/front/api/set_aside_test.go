@@ -1,47 +1,45 @@
-//go:build long
-
 package api
 
 import (
-	"bytes"
-	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/lab"
 	"quillmesh.dev/quillmesh/internal/node/store"
 )
 
-// A store that was set aside may hold the last copy of something, so it is kept until its site has been refilled, or both others are sound.
-func TestBugStoreThatWasSetAsideKeepsErasedText(t *testing.T) {
+// With no other site to be heard, a store that was set aside may be the last copy. Only the operator may choose to delete it.
+func TestAStoreThatWasSetAsideIsNamedOnceItsErasedTextIsOverdue(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "known-40", "still has the erased text")
 	f := startPlainFirm(t, lab.Config{Delays: &lab.Delays{}})
 	n := f.Nodes[0]
 	f.write(n, "acme", secret)
-	f.once(n, f.admin, "DELETE /v1/docs/acme", "")
-	f.definitely(n, f.admin, "GET /v1/docs/acme", "", 404)
+	f.definitely(n, f.admin, "DELETE /v1/docs/acme", "", 204)
 	f.Nodes.Kill()
-	aside, err := store.SetAside(n.Data)
+	recent, err := store.SetAside(n.Data)
 	f.must(err)
-	// The node may have cleaned its disk just before the kill, but could not have cleaned a table that it cannot read.
-	f.must(os.WriteFile(filepath.Join(aside, "999999.sst"), []byte(secret), 0o600))
+	old := filepath.Join(n.Data, time.Now().UTC().Add(-5*time.Minute).Format("damaged-20060102T150405.000"))
+	f.must(os.Mkdir(old, 0o700))
+	f.must(os.WriteFile(filepath.Join(old, "999999.sst"), []byte(secret), 0o600))
 	f.must(n.Start())
-	holding := func() (found string) {
-		filepath.WalkDir(aside, func(path string, _ fs.DirEntry, _ error) error {
-			if content, _ := os.ReadFile(path); bytes.Contains(content, []byte(secret)) {
-				found = path
-			}
-			return nil
-		})
-		return found
+	ask := func(request string) string { return f.once(n, f.admin, request, "").body }
+
+	f.eventually("the folder in the status", func() bool { return strings.Contains(ask("GET /v1/status"), old) })
+	if status := ask("GET /v1/status"); strings.Contains(status, recent) {
+		t.Errorf("the status names a folder that is not yet overdue: %s", status)
 	}
-	for end := time.Now().Add(5 * time.Minute); holding() != ""; time.Sleep(time.Second) {
-		if time.Now().After(end) {
-			t.Fatalf("after five minutes %s still has the erased text", holding())
-		}
+	if !strings.Contains(n.LogTail(1000), old+" has been kept") {
+		t.Error("the log does not name the folder")
 	}
+	f.eventually("the metric", func() bool { return strings.Contains(ask("GET /metrics"), "quillmesh_overdue_damaged_stores 1") })
+
+	for _, other := range f.Nodes[1:] {
+		f.must(other.Start())
+	}
+	f.eventually("an end to the warning", func() bool {
+		return len(store.Leftovers(n.Data)) == 0 && !strings.Contains(ask("GET /v1/status"), old)
+	})
 }

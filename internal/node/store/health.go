@@ -27,11 +27,19 @@ var ErrDamaged = errors.New("the data on disk is damaged")
 func SetAside(dir string) (string, error) { return setAside(vfs.Default, dir) }
 
 func setAside(disk vfs.FS, dir string) (string, error) {
-	aside := filepath.Join(dir, "damaged-"+time.Now().UTC().Format("20060102T150405.000"))
+	aside := filepath.Join(dir, "damaged-"+time.Now().UTC().Format(asideTime))
 	if err := disk.Rename(rootIn(dir), aside); err != nil {
 		return "", err
 	}
 	return aside, syncDir(disk, dir)
+}
+
+const asideTime = "20060102T150405.000"
+
+// SetAsideAt reads the time in the name of a folder that SetAside made.
+func SetAsideAt(folder string) (at time.Time, ok bool) {
+	at, err := time.Parse("damaged-"+asideTime, filepath.Base(folder))
+	return at, err == nil
 }
 
 // WasSetAside reports whether a damaged store has been set aside in dir, and is still there.

@@ -194,7 +194,19 @@ export interface Node {
 export interface ClusterView {
   site: string;
   ready: boolean;
-  sites: { name: string; up: boolean; rtt_ms: number; lag_ms: number; nodes: { name: string; up: boolean }[] | null }[];
+  /** What the site waits for, and what an operator can do. */
+  waiting?: string[];
+  /** How many shards take no edits there. */
+  waiting_shards?: number;
+  sites: {
+    name: string;
+    up: boolean;
+    relayed?: boolean;
+    awaited?: boolean;
+    rtt_ms: number;
+    lag_ms: number;
+    nodes: { name: string; up: boolean }[] | null;
+  }[];
 }
 
 export interface Usage {
@@ -272,8 +284,12 @@ export class GivenUp extends Error {
 /** Whether this is a 4xx, after which the client does not try again by itself. It may be an `Uncertain`. */
 export const isFinal = (error: unknown): error is Problem => error instanceof Problem && error.status < 500;
 
-/** Whether nothing was applied or charged, so that the request may be made afresh under a new ID. */
-export const isRefusal = (error: unknown): error is Problem => isFinal(error) && !(error instanceof Uncertain);
+/**
+ * Whether nothing was applied or charged, so that the request may be made afresh under a new ID.
+ * That is not so after `id_reused`: what was applied under the ID may be this very write.
+ */
+export const isRefusal = (error: unknown): error is Problem =>
+  isFinal(error) && !(error instanceof Uncertain) && error.code !== "id_reused";
 
 /** Whether the cluster can make nothing of a version: it is too old, was given up, or came from a cluster before this one. */
 export const isUnknownVersion = (error: unknown) => isFinal(error) && (error.status === 410 || error.status === 400);

@@ -6,7 +6,7 @@ import type { Visit } from "./connect";
 import { type Child, h, setting } from "./dom";
 import { faultButtons } from "./faults";
 import { showPage } from "./frame";
-import { condition, drawSites, linkFrom, siteColour, type Views } from "./sites";
+import { condition, drawSites, linkFrom, listWaits, siteColour, type Views } from "./sites";
 import { authorName, compact, duration, number, plural, siteName } from "./words";
 
 const periodMs = 1000;
@@ -21,7 +21,7 @@ export function showCluster({ client }: Visit): void {
     h("section", { class: "card" }, h("h2", {}, title), h("p", {}, lede), ...content);
   const control = setting("dev-control");
   const cards = [
-    card("Sites", "Round trips between sites. Any two that reach each other keep saving.", map, control !== "" && faultButtons(control)),
+    card("Sites", "Round trips between sites, and whether each is saving edits.", map, control !== "" && faultButtons(control)),
     card("Lag", "Each site has every edit acknowledged longer ago than this. Over 1 s is stale.", lag),
     card("Today's pool", "Tokens that agents' edits have drawn, by site, while this page has been open.", pool),
     card("Agents", "Who has drawn the most today.", agents),
@@ -35,7 +35,7 @@ export function showCluster({ client }: Visit): void {
       const next = pause(periodMs);
       const views = await askSites(client);
       if (lagHistory.push([Date.now(), views]) > lagSamples) lagHistory.shift();
-      map.replaceChildren(drawSites(views));
+      map.replaceChildren(drawSites(views), listWaits(views));
       lag.replaceChildren(drawLag(lagHistory));
 
       const usage = await askPool(client, views);

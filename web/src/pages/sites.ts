@@ -1,9 +1,11 @@
 import type { ClusterView } from "../client";
-import { svg } from "./dom";
+import { h, svg } from "./dom";
 import { duration, plural, siteName } from "./words";
 
 /** What each site says of the cluster; undefined for one that does not answer. */
 export type Views = Map<string, ClusterView | undefined>;
+
+const shards = 64;
 
 export const siteColour = (index: number) => `var(--site-${index})`;
 
@@ -12,12 +14,27 @@ export const linkFrom = (views: Views, from: string, to: string) => views.get(fr
 
 export function condition(views: Views, site: string): [good: boolean, words: string] {
   const view = views.get(site);
-  if (!view) return [false, "Not answering"];
+  if (!view) {
+    const isHeard = [...views.keys()].some((other) => linkFrom(views, other, site)?.up);
+    return [false, isHeard ? "No answer to this page" : "Not answering"];
+  }
   if (!view.sites.some((other) => other.name !== site && other.up)) return [false, "Cut off: reads only"];
+  const awaited = view.sites.filter((other) => other.awaited).map((other) => siteName(other.name));
+  if (awaited.length > 0) return [false, `Waiting for ${awaited.length > 1 ? plural(awaited.length, "site") : awaited[0]}`];
   if (!view.ready) return [false, "Catching up"];
+  if (view.waiting_shards) return [false, view.waiting_shards < shards ? "Some edits wait" : "Edits wait"];
   const nodes = linkFrom(views, site, site)?.nodes ?? [];
   const up = nodes.filter((node) => node.up).length;
   return [true, up < nodes.length ? `Saving, on ${up} of ${plural(nodes.length, "node")}` : "Saving edits"];
+}
+
+/** What the ends of a link say of it. An end that does not answer this page says nothing, which is no sign that the link is down. */
+function linkCondition(views: Views, a: string, b: string): [kind: "up" | "down" | "relayed" | "unknown", words: string] {
+  const reports = [linkFrom(views, a, b), linkFrom(views, b, a)].filter((report) => report !== undefined);
+  if (reports.length === 0) return ["unknown", "unknown"];
+  if (reports.some((report) => !report.up)) return ["down", "down"];
+  if (reports.some((report) => report.relayed)) return ["relayed", "relayed"];
+  return ["up", duration(reports[0].rtt_ms)];
 }
 
 const corners = [
@@ -31,16 +48,15 @@ export function drawSites(views: Views): SVGElement {
   const sites = [...views.keys()].slice(0, corners.length);
   const links = sites.flatMap((a, i) =>
     sites.slice(0, i).map((b, j) => {
-      const reports = [linkFrom(views, a, b), linkFrom(views, b, a)];
-      const up = reports.every((report) => report?.up);
+      const [kind, words] = linkCondition(views, a, b);
       const [[x1, y1], [x2, y2]] = [corners[i], corners[j]];
       const [x, y] = [(x1 + x2) / 2, (y1 + y2) / 2];
       return svg(
         "g",
-        { class: up ? "link" : "link down" },
+        { class: `link ${kind}`, "data-link": `${b} ${a}` },
         svg("line", { x1, y1, x2, y2 }),
         svg("rect", { x: x - 32, y: y - 11, width: 64, height: 22, rx: 11 }),
-        svg("text", { x, y: y + 4 }, up ? duration(reports[0]!.rtt_ms) : "down"),
+        svg("text", { x, y: y + 4 }, words),
       );
     }),
   );
@@ -56,4 +72,12 @@ export function drawSites(views: Views): SVGElement {
     );
   });
   return svg("svg", { class: "sites", viewBox: "0 0 520 254", role: "img", "aria-label": "The sites and their links" }, ...links, ...boxes);
+}
+
+/** What `quillmesh status` says that each site waits for. */
+export function listWaits(views: Views): HTMLElement {
+  const items = [...views].flatMap(([site, view]) =>
+    (view?.waiting ?? []).map((sentence) => h("li", {}, h("b", {}, `${siteName(site)}: `), sentence)),
+  );
+  return h("ul", { class: "waits" }, ...items);
 }
