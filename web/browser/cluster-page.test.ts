@@ -21,7 +21,9 @@ test("two sites that wait for the third say so, as their status does", async (t)
   const { cluster, site, says } = await openClusterPage(t);
   const [varnholm, kestrelBay, northmoor] = [site("varnholm"), site("kestrel-bay"), site("northmoor")];
   await cluster.order("cut", northmoor);
-  for (const { client } of [varnholm, kestrelBay]) await client.call("/v1/admin/retire", { method: "POST", body: { site: "northmoor" } });
+  for (const { client } of [varnholm, kestrelBay]) {
+    await eventually(() => client.call("/v1/admin/retire", { method: "POST", body: { site: "northmoor" } }));
+  }
   await says("[data-site=kestrel-bay]", /Saving edits/);
   await cluster.order("pause", varnholm);
   await cluster.order("heal", northmoor);

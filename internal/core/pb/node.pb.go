@@ -1515,7 +1515,9 @@ type PolicyMessage_Difference struct {
 	// How long the sender's process has run.
 	Running int64 `protobuf:"varint,7,opt,name=running,proto3" json:"running,omitempty"`
 	// Until the sender's list is first complete: "blank", or the ID of the restore that made its disk.
-	Origin        string `protobuf:"bytes,8,opt,name=origin,proto3" json:"origin,omitempty"`
+	Origin string `protobuf:"bytes,8,opt,name=origin,proto3" json:"origin,omitempty"`
+	// Absent from a build before 0.4.
+	Lineage       *PolicyMessage_Lineage `protobuf:"bytes,9,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1599,6 +1601,76 @@ func (x *PolicyMessage_Difference) GetOrigin() string {
 	return ""
 }
 
+func (x *PolicyMessage_Difference) GetLineage() *PolicyMessage_Lineage {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
+// The restores of the whole cluster that the sender's list has been through.
+type PolicyMessage_Lineage struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Restores []string               `protobuf:"bytes,1,rep,name=restores,proto3" json:"restores,omitempty"`
+	// Those that were confirmed, or that a change has followed.
+	Used []string `protobuf:"bytes,2,rep,name=used,proto3" json:"used,omitempty"`
+	// The list has every record that was confirmed before its node started.
+	Complete      bool `protobuf:"varint,3,opt,name=complete,proto3" json:"complete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PolicyMessage_Lineage) Reset() {
+	*x = PolicyMessage_Lineage{}
+	mi := &file_internal_core_pb_node_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PolicyMessage_Lineage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PolicyMessage_Lineage) ProtoMessage() {}
+
+func (x *PolicyMessage_Lineage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_pb_node_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PolicyMessage_Lineage.ProtoReflect.Descriptor instead.
+func (*PolicyMessage_Lineage) Descriptor() ([]byte, []int) {
+	return file_internal_core_pb_node_proto_rawDescGZIP(), []int{10, 2}
+}
+
+func (x *PolicyMessage_Lineage) GetRestores() []string {
+	if x != nil {
+		return x.Restores
+	}
+	return nil
+}
+
+func (x *PolicyMessage_Lineage) GetUsed() []string {
+	if x != nil {
+		return x.Used
+	}
+	return nil
+}
+
+func (x *PolicyMessage_Lineage) GetComplete() bool {
+	if x != nil {
+		return x.Complete
+	}
+	return false
+}
+
 // News has the records by which the stamp of its sender's list has just changed.
 type PolicyMessage_News struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1611,7 +1683,7 @@ type PolicyMessage_News struct {
 
 func (x *PolicyMessage_News) Reset() {
 	*x = PolicyMessage_News{}
-	mi := &file_internal_core_pb_node_proto_msgTypes[17]
+	mi := &file_internal_core_pb_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1623,7 +1695,7 @@ func (x *PolicyMessage_News) String() string {
 func (*PolicyMessage_News) ProtoMessage() {}
 
 func (x *PolicyMessage_News) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_node_proto_msgTypes[17]
+	mi := &file_internal_core_pb_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1636,7 +1708,7 @@ func (x *PolicyMessage_News) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PolicyMessage_News.ProtoReflect.Descriptor instead.
 func (*PolicyMessage_News) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_node_proto_rawDescGZIP(), []int{10, 2}
+	return file_internal_core_pb_node_proto_rawDescGZIP(), []int{10, 3}
 }
 
 func (x *PolicyMessage_News) GetBefore() uint64 {
@@ -1669,7 +1741,7 @@ type PolicyMessage_Offer struct {
 
 func (x *PolicyMessage_Offer) Reset() {
 	*x = PolicyMessage_Offer{}
-	mi := &file_internal_core_pb_node_proto_msgTypes[18]
+	mi := &file_internal_core_pb_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1681,7 +1753,7 @@ func (x *PolicyMessage_Offer) String() string {
 func (*PolicyMessage_Offer) ProtoMessage() {}
 
 func (x *PolicyMessage_Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_node_proto_msgTypes[18]
+	mi := &file_internal_core_pb_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1694,7 +1766,7 @@ func (x *PolicyMessage_Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PolicyMessage_Offer.ProtoReflect.Descriptor instead.
 func (*PolicyMessage_Offer) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_node_proto_rawDescGZIP(), []int{10, 3}
+	return file_internal_core_pb_node_proto_rawDescGZIP(), []int{10, 4}
 }
 
 func (x *PolicyMessage_Offer) GetRecord() []byte {
@@ -1723,7 +1795,7 @@ type PolicyMessage_Saved struct {
 
 func (x *PolicyMessage_Saved) Reset() {
 	*x = PolicyMessage_Saved{}
-	mi := &file_internal_core_pb_node_proto_msgTypes[19]
+	mi := &file_internal_core_pb_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1735,7 +1807,7 @@ func (x *PolicyMessage_Saved) String() string {
 func (*PolicyMessage_Saved) ProtoMessage() {}
 
 func (x *PolicyMessage_Saved) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_node_proto_msgTypes[19]
+	mi := &file_internal_core_pb_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1748,7 +1820,7 @@ func (x *PolicyMessage_Saved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PolicyMessage_Saved.ProtoReflect.Descriptor instead.
 func (*PolicyMessage_Saved) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_node_proto_rawDescGZIP(), []int{10, 4}
+	return file_internal_core_pb_node_proto_rawDescGZIP(), []int{10, 5}
 }
 
 func (x *PolicyMessage_Saved) GetRecord() []byte {
@@ -1803,7 +1875,7 @@ type PolicyMessage_Ask struct {
 
 func (x *PolicyMessage_Ask) Reset() {
 	*x = PolicyMessage_Ask{}
-	mi := &file_internal_core_pb_node_proto_msgTypes[20]
+	mi := &file_internal_core_pb_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1815,7 +1887,7 @@ func (x *PolicyMessage_Ask) String() string {
 func (*PolicyMessage_Ask) ProtoMessage() {}
 
 func (x *PolicyMessage_Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_node_proto_msgTypes[20]
+	mi := &file_internal_core_pb_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1828,7 +1900,7 @@ func (x *PolicyMessage_Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PolicyMessage_Ask.ProtoReflect.Descriptor instead.
 func (*PolicyMessage_Ask) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_node_proto_rawDescGZIP(), []int{10, 5}
+	return file_internal_core_pb_node_proto_rawDescGZIP(), []int{10, 6}
 }
 
 func (x *PolicyMessage_Ask) GetProposal() []byte {
@@ -1958,7 +2030,7 @@ const file_internal_core_pb_node_proto_rawDesc = "" +
 	"\tlimit_day\x18\x1d \x01(\x04R\blimitDay\x1a>\n" +
 	"\bCounters\x12\x1a\n" +
 	"\baccounts\x18\x01 \x03(\rR\baccounts\x12\x16\n" +
-	"\x06totals\x18\x02 \x03(\x04R\x06totals\"\xce\a\n" +
+	"\x06totals\x18\x02 \x03(\x04R\x06totals\"\xe1\b\n" +
 	"\rPolicyMessage\x12<\n" +
 	"\acompare\x18\x01 \x01(\v2 .quillmesh.PolicyMessage.CompareH\x00R\acompare\x12E\n" +
 	"\n" +
@@ -1972,7 +2044,7 @@ const file_internal_core_pb_node_proto_rawDesc = "" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
 	"\asummary\x18\x03 \x03(\x04R\asummary\x12\x14\n" +
 	"\x05asked\x18\x04 \x01(\x03R\x05asked\x12\x18\n" +
-	"\acovered\x18\x05 \x01(\x04R\acoveredJ\x04\b\x02\x10\x03\x1a\xb8\x01\n" +
+	"\acovered\x18\x05 \x01(\x04R\acoveredJ\x04\b\x02\x10\x03\x1a\xf4\x01\n" +
 	"\n" +
 	"Difference\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
@@ -1981,7 +2053,12 @@ const file_internal_core_pb_node_proto_rawDesc = "" +
 	"\bstanding\x18\x05 \x03(\x06R\bstanding\x12\x14\n" +
 	"\x05stamp\x18\x06 \x01(\x04R\x05stamp\x12\x18\n" +
 	"\arunning\x18\a \x01(\x03R\arunning\x12\x16\n" +
-	"\x06origin\x18\b \x01(\tR\x06originJ\x04\b\x02\x10\x03\x1aN\n" +
+	"\x06origin\x18\b \x01(\tR\x06origin\x12:\n" +
+	"\alineage\x18\t \x01(\v2 .quillmesh.PolicyMessage.LineageR\alineageJ\x04\b\x02\x10\x03\x1aU\n" +
+	"\aLineage\x12\x1a\n" +
+	"\brestores\x18\x01 \x03(\tR\brestores\x12\x12\n" +
+	"\x04used\x18\x02 \x03(\tR\x04used\x12\x1a\n" +
+	"\bcomplete\x18\x03 \x01(\bR\bcomplete\x1aN\n" +
 	"\x04News\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x04R\x06before\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
@@ -2016,7 +2093,7 @@ func file_internal_core_pb_node_proto_rawDescGZIP() []byte {
 	return file_internal_core_pb_node_proto_rawDescData
 }
 
-var file_internal_core_pb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_core_pb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_core_pb_node_proto_goTypes = []any{
 	(*PlacementTable)(nil),           // 0: quillmesh.PlacementTable
 	(*Ping)(nil),                     // 1: quillmesh.Ping
@@ -2035,17 +2112,18 @@ var file_internal_core_pb_node_proto_goTypes = []any{
 	(*PoolReport_Counters)(nil),      // 14: quillmesh.PoolReport.Counters
 	(*PolicyMessage_Compare)(nil),    // 15: quillmesh.PolicyMessage.Compare
 	(*PolicyMessage_Difference)(nil), // 16: quillmesh.PolicyMessage.Difference
-	(*PolicyMessage_News)(nil),       // 17: quillmesh.PolicyMessage.News
-	(*PolicyMessage_Offer)(nil),      // 18: quillmesh.PolicyMessage.Offer
-	(*PolicyMessage_Saved)(nil),      // 19: quillmesh.PolicyMessage.Saved
-	(*PolicyMessage_Ask)(nil),        // 20: quillmesh.PolicyMessage.Ask
-	(*Status)(nil),                   // 21: quillmesh.Status
+	(*PolicyMessage_Lineage)(nil),    // 17: quillmesh.PolicyMessage.Lineage
+	(*PolicyMessage_News)(nil),       // 18: quillmesh.PolicyMessage.News
+	(*PolicyMessage_Offer)(nil),      // 19: quillmesh.PolicyMessage.Offer
+	(*PolicyMessage_Saved)(nil),      // 20: quillmesh.PolicyMessage.Saved
+	(*PolicyMessage_Ask)(nil),        // 21: quillmesh.PolicyMessage.Ask
+	(*Status)(nil),                   // 22: quillmesh.Status
 }
 var file_internal_core_pb_node_proto_depIdxs = []int32{
 	12, // 0: quillmesh.PlacementTable.claims:type_name -> quillmesh.PlacementTable.Claim
 	13, // 1: quillmesh.PlacementTable.loads:type_name -> quillmesh.PlacementTable.Load
 	1,  // 2: quillmesh.Pong.ping:type_name -> quillmesh.Ping
-	21, // 3: quillmesh.Pong.statuses:type_name -> quillmesh.Status
+	22, // 3: quillmesh.Pong.statuses:type_name -> quillmesh.Status
 	1,  // 4: quillmesh.Probe.ping:type_name -> quillmesh.Ping
 	4,  // 5: quillmesh.Probe.gossip:type_name -> quillmesh.Gossip
 	2,  // 6: quillmesh.ProbeReply.pong:type_name -> quillmesh.Pong
@@ -2057,15 +2135,16 @@ var file_internal_core_pb_node_proto_depIdxs = []int32{
 	14, // 12: quillmesh.PoolReport.given_in_advance:type_name -> quillmesh.PoolReport.Counters
 	15, // 13: quillmesh.PolicyMessage.compare:type_name -> quillmesh.PolicyMessage.Compare
 	16, // 14: quillmesh.PolicyMessage.difference:type_name -> quillmesh.PolicyMessage.Difference
-	18, // 15: quillmesh.PolicyMessage.offer:type_name -> quillmesh.PolicyMessage.Offer
-	19, // 16: quillmesh.PolicyMessage.saved:type_name -> quillmesh.PolicyMessage.Saved
-	17, // 17: quillmesh.PolicyMessage.news:type_name -> quillmesh.PolicyMessage.News
-	20, // 18: quillmesh.PolicyMessage.ask:type_name -> quillmesh.PolicyMessage.Ask
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	19, // 15: quillmesh.PolicyMessage.offer:type_name -> quillmesh.PolicyMessage.Offer
+	20, // 16: quillmesh.PolicyMessage.saved:type_name -> quillmesh.PolicyMessage.Saved
+	18, // 17: quillmesh.PolicyMessage.news:type_name -> quillmesh.PolicyMessage.News
+	21, // 18: quillmesh.PolicyMessage.ask:type_name -> quillmesh.PolicyMessage.Ask
+	17, // 19: quillmesh.PolicyMessage.Difference.lineage:type_name -> quillmesh.PolicyMessage.Lineage
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_pb_node_proto_init() }
@@ -2088,7 +2167,7 @@ func file_internal_core_pb_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_pb_node_proto_rawDesc), len(file_internal_core_pb_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -27,6 +27,8 @@ type answer struct {
 	standing Standing
 	started  time.Time // its process, at the latest
 	origin   origin
+	lineage  *lineage // nil from an earlier build
+	isHeld   bool     // it is of another lineage, so only what shuts out was taken
 }
 
 // Complete reports whether the list has every record that was confirmed before this node started.
@@ -112,9 +114,16 @@ func (l *List) compare(hurried bool) {
 	defer l.mu.Unlock()
 	asked := round{l.run, max(time.Since(l.opened), 1)}
 	for _, peer := range l.cluster().Peers {
-		if peer.Answering || hurried {
-			l.config.Send(peer.Name, compareMessage(asked, l.records.summary, l.gate.lastCovered(peer.Name)))
+		if !peer.Answering && !hurried {
+			continue
 		}
+		known, covered := l.records.summary, l.gate.lastCovered(peer.Name)
+		if l.wanted != nil {
+			known, covered = summary{}, 0 // As if the list were empty, which has the whole of theirs sent.
+		} else if l.answers[peer.Name].isHeld {
+			covered = 0 // What was held back must be sent again.
+		}
+		l.config.Send(peer.Name, compareMessage(asked, known, covered))
 	}
 }
 
@@ -135,7 +144,7 @@ func (l *List) hearCompare(from string, asked round, theirs summary, covered Sta
 		l.answeredAtLength[from] = time.Now()
 	}
 	l.answered[from] = time.Now()
-	l.config.Send(from, differenceMessage(asked, time.Since(l.opened), l.cluster().Standing, l.Stamp(), l.origin, records))
+	l.config.Send(from, differenceMessage(asked, time.Since(l.opened), l.cluster().Standing, l.Stamp(), l.origin, l.lineage(), records))
 }
 
 // longAnswer is the records from which an answer to a comparison takes a link some time.
@@ -160,24 +169,31 @@ func (l *List) vouchedFor() (peers []string) {
 	return peers
 }
 
-func (l *List) hearDifference(from string, asked round, running time.Duration, standing Standing, theirs Stamp, o origin, records []record) {
+func (l *List) hearDifference(from string, run uint64, a answer, theirs Stamp, records []record) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.add(records...)
-	if asked.run != l.run {
-		return // The records are what an earlier process lacked.
+	if run != l.run {
+		a.asked = 0 // The records are only what an earlier process lacked.
+	}
+	if a.isHeld = l.takeFrom(a, records); run != l.run || a.asked <= l.adoptedAt {
+		return
 	}
 	l.gate.learn(from, theirs)
-	if asked.asked > l.answers[from].asked {
-		l.answers[from] = answer{asked.asked, standing, time.Now().Add(-running), o}
-		l.advanceTo(asked.asked)
+	if a.asked > l.answers[from].asked {
+		l.answers[from] = a
+		l.advanceTo(a.asked)
 	}
 }
 
 // advanceTo moves AsOf to when a comparison was sent, if enough nodes have answered that or a later one.
 func (l *List) advanceTo(asked time.Duration) {
-	answered := func(peer string) (Standing, bool) { return l.answers[peer].standing, l.answers[peer].asked >= asked }
-	if int64(asked) > l.asOf.Load() && newQuorum(l.config.Site, l.cluster(), answered).vouches() {
+	answered := func(peer string) (Standing, bool) {
+		if a := l.answers[peer]; !a.isHeld {
+			return a.standing, a.asked >= asked
+		}
+		return Standing{}, l.answers[peer].asked >= asked
+	}
+	if int64(asked) > l.asOf.Load() && l.prevails(asked) && newQuorum(l.config.Site, l.cluster(), answered).vouches() {
 		l.settleOrigin()
 		l.asOf.Store(int64(asked))
 		if l.awaitsImported() {
@@ -196,7 +212,7 @@ const maxNews = 64
 // so that they need not hold up the messages that follow. The caller holds the lock.
 func (l *List) announce(added []record) {
 	before, after := l.Stamp(), l.records.summary.stamp()
-	if len(added) <= maxNews {
+	if len(added) <= maxNews && !l.mayBeGivenUp { // News is taken without a look at its sender's lineage.
 		message := newsMessage(before, after, added)
 		for _, peer := range l.cluster().Peers {
 			l.config.Send(peer.Name, message)

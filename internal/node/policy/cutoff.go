@@ -129,9 +129,10 @@ type cutoffs struct {
 	walls   []*bar
 	decoded map[digest]*bar // A large wall takes too long to decode each time.
 
-	lastRestore string
-	restored    []*cutoff // those of the last restore that has any
-	restoredBy  string
+	lastRestore  string
+	lastFollowed string    // the last that an act has followed
+	restored     []*cutoff // those of the last restore that has any
+	restoredBy   string
 }
 
 func newCutoffs() cutoffs {
@@ -200,7 +201,11 @@ func (c *cutoffs) judge(b *bar, a *act) bool {
 	return true
 }
 
+// last sorts no earlier than any restore that a record names.
+func (c *cutoffs) last() string { return max(c.lastRestore, c.lastFollowed) }
+
 func (c *cutoffs) indexAct(a *act) {
+	c.lastFollowed = max(c.lastFollowed, a.Restore)
 	for _, h := range a.holders() {
 		if c.acts[h] == nil && h.id == "" {
 			for _, wall := range c.walls {

@@ -82,6 +82,12 @@ func (g *gate) learn(peer string, stamp Stamp) {
 	g.covered[peer], g.learned = remember(g.covered[peer], stamp), true
 }
 
+func (g *gate) forgetCovered() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	clear(g.covered)
+}
+
 func (g *gate) setWhole(asOf time.Time) {
 	g.mu.Lock()
 	defer g.mu.Unlock()

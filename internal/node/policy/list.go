@@ -16,6 +16,7 @@
 // Two more keep its changes in order: only another site adds a caller's change (witness.go), and only if nothing has overtaken it (versions.go).
 // What has not been confirmed by the time that its maker is shut out is void (cutoff.go).
 // The list also says whether the whole cluster was restored from a backup, and has yet to be reopened (restores.go).
+// Lists that have been through different restores are not merged (lineage.go).
 package policy
 
 import (
@@ -119,14 +120,18 @@ type List struct {
 
 	origin        origin
 	isOriginSaved bool // the disk has a note of one that is not inUse
+
+	mayBeGivenUp bool // its disk has been through a restore, and it is not yet complete
+	wanted       *wantedList
+	adoptedAt    time.Duration // as in a round
+	undeleted    []record      // given up, and still on the disk
 }
 
 var keyPrefix = []byte("n/policy/")
 
 func (r record) key() []byte { return slices.Concat(keyPrefix, r.digest[:]) }
 
-// Open reads what is on disk. Call Run next.
-func Open(config Config) (*List, error) {
+func newList(config Config) *List {
 	l := &List{
 		config: config, run: rand.Uint64(), opened: time.Now(), cutoffs: newCutoffs(),
 		toSave: make(chan struct{}, 1), toCompare: make(chan struct{}, 1), changed: make(chan struct{}), histories: map[Subject]*history{},
@@ -135,6 +140,12 @@ func Open(config Config) (*List, error) {
 	}
 	l.revoked.Store(new(auth.RevocationSet))
 	l.restores.isConfirmed = map[string]bool{}
+	return l
+}
+
+// Open reads what is on disk. Call Run next.
+func Open(config Config) (*List, error) {
+	l := newList(config)
 	err := config.Disk.Scan(keyPrefix, kv.After(keyPrefix), func(_, value []byte) bool {
 		r, err := decodeRecord(value)
 		if err != nil {
@@ -150,6 +161,7 @@ func Open(config Config) (*List, error) {
 	if err := cmp.Or(l.loadTrust(), l.loadOrigin()); err != nil {
 		return nil, fmt.Errorf("reading the revocations, walls and shares: %w", err)
 	}
+	l.mayBeGivenUp = len(l.restores.isConfirmed) > 0
 	l.enforce()
 	l.gate.setOwn(l.records.summary.stamp())
 	l.growth.note(l.Stamp(), nil)
@@ -369,6 +381,10 @@ func (l *List) save() error {
 	var batch kv.Batch
 	var saved []record
 	l.mu.Lock()
+	deleted := len(l.undeleted)
+	for _, r := range l.undeleted {
+		batch.Delete(r.key())
+	}
 	for _, r := range l.unsaved {
 		batch.Set(r.key(), r.encoded)
 		saved = append(saved, r)
@@ -394,7 +410,7 @@ func (l *List) save() error {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.isOriginSaved = l.isOriginSaved && !settled
+	l.isOriginSaved, l.undeleted = l.isOriginSaved && !settled, l.undeleted[deleted:]
 	for _, r := range saved {
 		delete(l.unsaved, r.digest)
 		l.confirmSaved(r)

@@ -344,7 +344,7 @@ func TestStartingNodesSpeakForTheirSiteOnlyAllTogether(t *testing.T) {
 
 func TestAnswerToAnEarlierProcessCountsForNothing(t *testing.T) {
 	run(t, three, func(n *network) {
-		late := differenceMessage(round{n.lists["a1"].run, time.Second}, 0, Standing{placement.All, placement.All, placement.All}, 0, inUse, nil)
+		late := differenceMessage(round{n.lists["a1"].run, time.Second}, 0, Standing{placement.All, placement.All, placement.All}, 0, inUse, &lineage{}, nil)
 		n.with(func() { n.cut["a1"] = true })
 		n.restartEmpty("a1")
 		n.lists["a1"].Hear("b1", late)

@@ -27,7 +27,11 @@ func (l *List) Hear(from string, message []byte) {
 		d := kind.Difference
 		records, err := l.readAll(d.Records)
 		if err == nil {
-			l.hearDifference(from, round{d.Run, time.Duration(d.Asked)}, time.Duration(d.Running), decodeStanding(d.Standing), Stamp(d.Stamp), origin(d.Origin), records)
+			a := answer{
+				asked: time.Duration(d.Asked), standing: decodeStanding(d.Standing), started: time.Now().Add(-time.Duration(d.Running)),
+				origin: origin(d.Origin), lineage: decodeLineage(d.Lineage),
+			}
+			l.hearDifference(from, d.Run, a, Stamp(d.Stamp), records)
 		}
 	case *pb.PolicyMessage_News_:
 		records, err := l.readAll(kind.News.Records)
@@ -57,10 +61,10 @@ func compareMessage(r round, ours summary, covered Stamp) []byte {
 	return pb.Encode(&pb.PolicyMessage{Kind: &pb.PolicyMessage_Compare_{Compare: compare}})
 }
 
-func differenceMessage(r round, running time.Duration, standing Standing, stamp Stamp, o origin, records []record) []byte {
+func differenceMessage(r round, running time.Duration, standing Standing, stamp Stamp, o origin, own *lineage, records []record) []byte {
 	difference := &pb.PolicyMessage_Difference{
 		Run: r.run, Asked: int64(r.asked), Running: int64(running), Standing: standing.encode(), Stamp: uint64(stamp), Records: encodeRecords(records),
-		Origin: string(o),
+		Origin: string(o), Lineage: &pb.PolicyMessage_Lineage{Restores: own.restores, Used: own.used, Complete: own.complete},
 	}
 	return pb.Encode(&pb.PolicyMessage{Kind: &pb.PolicyMessage_Difference_{Difference: difference}})
 }
@@ -100,6 +104,13 @@ func decodeStanding(encoded []uint64) (s Standing) {
 		s[site] = placement.Set(encoded[site])
 	}
 	return s
+}
+
+func decodeLineage(encoded *pb.PolicyMessage_Lineage) *lineage {
+	if encoded == nil {
+		return nil
+	}
+	return &lineage{encoded.Restores, encoded.Used, encoded.Complete}
 }
 
 func encodeRecords(records []record) (encoded [][]byte) {

@@ -68,29 +68,3 @@ func TestBugOneAdministratorsRevocationsAndTheContractPassTheLeastBudget(t *test
 		t.Errorf("they take %d bytes of a heap of %d, of which the collector needs a tenth", sum, memory.Least.Heap())
 	}
 }
-
-func TestBugADiskFromAGivenUpRestoreEndsShares(t *testing.T) {
-	known.Bug(t, "halves-2", "her change 0 is void")
-	afterADrill(t, attempts()[:1])
-}
-
-func TestBugADiskFromARestoreThatWasNeverConfirmedClosesTheCluster(t *testing.T) {
-	known.Bug(t, "halves-4", "has the unconfirmed restores")
-	run(t, three, func(n *network) {
-		backup, givenUp := n.disks["a1"].backup(), (*disk)(nil)
-		for range 2 {
-			n.stop(three...)
-			givenUp = n.disks["c1"]
-			for _, name := range three {
-				n.putBack(name, backup)
-			}
-			n.start(three...)
-			n.wantClosed(true, three)
-		}
-		n.offer("a1", Request{ConfirmsRestores: n.lists["a1"].UnconfirmedRestores()}, nil)
-		n.stop("c1")
-		n.with(func() { n.disks["c1"] = givenUp })
-		n.start("c1")
-		n.wantClosed(false, three)
-	})
-}

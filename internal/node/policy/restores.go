@@ -33,9 +33,9 @@ var keyOrigin = []byte("n/policy-origin")
 
 // MarkRestored adds to a batch the note that a disk, on which no List is open, comes from a backup.
 // The IDs of restores sort by their dates, and after those of release 0.3, which are in upper case.
-func MarkRestored(batch *kv.Batch) {
-	batch.Set(keyOrigin, fmt.Appendf(nil, "%s%.13s", amongRestores(time.Now()), rand.Text()))
-}
+func MarkRestored(batch *kv.Batch) { batch.Set(keyOrigin, []byte(newRestoreID())) }
+
+func newRestoreID() string { return fmt.Sprintf("%s%.13s", amongRestores(time.Now()), rand.Text()) }
 
 // amongRestores sorts after the IDs of the restores before a time, and before the others.
 func amongRestores(t time.Time) string { return fmt.Sprintf("t%012x", t.UnixMilli()) }
@@ -111,10 +111,12 @@ func (l *List) restoredDisks() (restored []origin) {
 	cluster, lost, wentOn := l.cluster(), mesh.SiteSet(0), false
 	hear := func(site mesh.Site, hosts bool, a answer) {
 		switch {
-		case a.origin == inUse:
+		case a.origin == inUse && !a.isHeld:
 			wentOn = wentOn || a.standing != Standing{}
-		case a.origin != blank:
+		case a.origin != inUse && a.origin != blank:
 			lost, restored = lost.With(site), append(restored, a.origin)
+		case hosts && a.isHeld: // Its disk is from another restore, which may have been made only just now.
+			lost, restored = lost.With(site), append(restored, origin(newRestoreID()))
 		case hosts:
 			lost = lost.With(site)
 		}
@@ -135,7 +137,7 @@ func (l *List) settleOrigin() {
 		return
 	}
 	restored := l.restoredDisks()
-	l.origin = inUse
+	l.origin, l.mayBeGivenUp = inUse, false
 	signal(l.toSave)
 	if len(restored) == 0 {
 		return

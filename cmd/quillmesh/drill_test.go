@@ -1,0 +1,65 @@
+package main
+
+import (
+	"path/filepath"
+	"testing"
+
+	"quillmesh.dev/quillmesh/internal/identity/auth"
+	"quillmesh.dev/quillmesh/internal/lab"
+	"quillmesh.dev/quillmesh/internal/lab/labtest"
+)
+
+func TestADiskFromADrillLiftsNoWallAndPutsNoneBack(test *testing.T) {
+	test.Parallel()
+	t := terminal{T: test, dir: test.TempDir()}
+	cluster := labtest.Start(test, lab.Config{Delays: &lab.Delays{}, Secure: true})
+	nodes := cluster.Nodes
+	t.write(auth.CAFile, string(cluster.CA))
+	t = t.at(nodes[0]).with("QUILLMESH_CA=" + filepath.Join(t.dir, auth.CAFile))
+	as := func(name string, role auth.Role) terminal {
+		return t.with("QUILLMESH_CREDENTIAL=" + cluster.Credential(name, role))
+	}
+	root, ann, bob := as("root", auth.Administrator), as("ann", auth.Editor), as("bob", auth.Editor)
+	t.write("sale.txt", agreement)
+	root.says("", "import", "contract", "sale.txt")
+	for _, name := range []string{"ann", "bob"} {
+		root.says("", "wall", name, "--docs", "contract", "--name", name)
+	}
+	for _, n := range nodes {
+		root.at(n).says("", "disk", "save", n.Name+".tar.zst")
+	}
+	root.says("", "wall", "ann", "--lift")
+	putAway := func(label string) {
+		for _, n := range nodes {
+			t.check(n.PowerOff())
+			t.check(n.SaveDisk(label))
+		}
+	}
+	start := func(g lab.Group) {
+		t.check(g.Start())
+		labtest.WaitReady(test, nodes)
+	}
+
+	putAway("own")
+	t.check(nodes.Wipe())
+	for _, n := range nodes {
+		t.says("", "disk", "restore", n.Name+".tar.zst", n.Data)
+	}
+	start(nodes)
+	root.says("The cluster is open.", "reopen", "--yes")
+	root.says("", "wall", "bob", "--lift")
+	bob.says(agreement, "read", "contract")
+	putAway("drill")
+	for _, n := range nodes {
+		t.check(n.RestoreDisk("own"))
+	}
+	start(nodes)
+
+	t.check(nodes[2].PowerOff())
+	t.check(nodes[2].RestoreDisk("drill"))
+	start(nodes[2:])
+	for _, n := range nodes {
+		bob.at(n).refuses("forbidden", "read", "contract")
+		ann.at(n).says(agreement, "read", "contract")
+	}
+}
