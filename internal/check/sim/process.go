@@ -251,6 +251,10 @@ func (p *process) Commit(batch kv.Batch, done func(error)) {
 
 // Background takes a moment for a quick job, and up to 200 ms for any other, unless the run has slow texts.
 func (p *process) Background(t loop.Task) {
+	if t.Class == job.Compute && p.w.holdsCompute {
+		p.after(50*time.Millisecond, func() { p.Background(t) })
+		return
+	}
 	before, after := 100*time.Millisecond+p.site.syncTime, 100*time.Millisecond
 	if t.Class == job.Quick {
 		before, after = p.w.setup.QuickJobs, p.w.setup.QuickJobs

@@ -40,6 +40,8 @@ type World struct {
 	erasing
 	settings
 
+	holdsCompute bool // no job that keeps a core busy may begin
+
 	trace   io.Writer
 	failure error
 }

@@ -195,7 +195,7 @@ func (s *Set) enqueue(d *Document, q Queued) {
 	if len(d.queue) == 0 {
 		d.merged = d.version
 	}
-	q.watermark, q.freshAt = d.window.watermark, s.now.FreshAt
+	q.watermark, q.freshAt = d.purgeable(), s.now.FreshAt
 	d.queue = append(d.queue, q)
 }
 
@@ -261,7 +261,7 @@ func (s *Set) HasNewWork() bool { return s.newWork }
 
 // tidy does one short step of purging, and reports whether there is more.
 func (s *Set) tidy(d *Document) bool {
-	d.text.Settle(d.window.watermark)
+	d.text.Settle(d.purgeable())
 	d.untidy = d.text.Tidy()
 	d.weight, d.searchWeight = d.text.Weight(), d.text.SearchWeight()
 	s.node.hold(d, d.weight, s.now.Instant)

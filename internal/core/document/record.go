@@ -106,6 +106,7 @@ type record struct {
 	titles    titles
 	settings  setting.Registers
 	changedMS int64 // the latest time of any edit
+	races     races
 	// The manifest and the open segments together hold every edit of the version.
 	manifest Manifest
 	weight   int  // bytes of memory that the text takes, as last measured plus what later edits may add
@@ -184,6 +185,7 @@ func (r *record) proto(s session, now mesh.Instant) *pb.Document {
 		Settings: r.settings.Proto(),
 	}
 	r.window.writeTo(m, s, now)
+	r.races.writeTo(m)
 	if r.legalHold != (mesh.Vector{}) {
 		m.LegalHold = pb.Numbers(r.legalHold)
 	}
@@ -200,7 +202,7 @@ func recordFrom(m *pb.Document, s session) record {
 	}
 	r.legalHold = pb.Vector(m.GetLegalHold())
 	r.titles, r.changedMS = mapped(m.GetTitles(), titleFrom), m.GetChangedUnixMilliseconds()
-	r.settings = setting.RegistersFrom(m.GetSettings())
+	r.settings, r.races = setting.RegistersFrom(m.GetSettings()), racesFrom(m)
 	if gap := m.GetGap(); gap != nil {
 		r.gap = &Gap{pb.Vector(gap.After), pb.Vector(gap.Through), gap.Text, gap.GivenUp}
 	}

@@ -108,6 +108,7 @@ type Set struct {
 
 	erasures erasures
 	grown    []string // see TakeGrown
+	raced    []string // see TakeRaced
 
 	jobBytes   int // of the node's share for jobs
 	mergeAll   bool
@@ -251,6 +252,7 @@ func (s *Set) keep(name string, r record) *Document {
 	d := &Document{name: strings.Clone(name), record: r, usedAt: s.now.Instant}
 	s.byName[d.name], s.open = d, append(s.open, d)
 	s.node.records.Add(recordBytes)
+	s.ReportRaces(d)
 	return d
 }
 
@@ -277,6 +279,9 @@ func (s *Set) Apply(d *Document, e *Edit, tag any, at Position) {
 	}
 	d.unsaved[len(d.unsaved)-1].add(e, s.now.Wall)
 	d.forks.enter(at.Timeline(), d.version)
+	if d.races.note(e, d.version) {
+		s.ReportRaces(d)
+	}
 	d.version[e.Site]++
 	d.summarise(e)
 	d.weight += size.Weight()

@@ -274,8 +274,12 @@ type Document struct {
 	// The latest time of any edit.
 	ChangedUnixMilliseconds int64      `protobuf:"varint,31,opt,name=changed_unix_milliseconds,json=changedUnixMilliseconds,proto3" json:"changed_unix_milliseconds,omitempty"`
 	Settings                []*Setting `protobuf:"bytes,50,rep,name=settings,proto3" json:"settings,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// For each site, the number of its last edit that formatted anything.
+	Formatted []uint64 `protobuf:"varint,70,rep,packed,name=formatted,proto3" json:"formatted,omitempty"`
+	// Those that have yet to be checked.
+	Races         []*Document_Race `protobuf:"bytes,71,rep,name=races,proto3" json:"races,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Document) Reset() {
@@ -409,6 +413,20 @@ func (x *Document) GetChangedUnixMilliseconds() int64 {
 func (x *Document) GetSettings() []*Setting {
 	if x != nil {
 		return x.Settings
+	}
+	return nil
+}
+
+func (x *Document) GetFormatted() []uint64 {
+	if x != nil {
+		return x.Formatted
+	}
+	return nil
+}
+
+func (x *Document) GetRaces() []*Document_Race {
+	if x != nil {
+		return x.Races
 	}
 	return nil
 }
@@ -2295,6 +2313,84 @@ func (x *Document_Title) GetRank() uint64 {
 	return 0
 }
 
+// Race is an edit that may have missed some formatting, or formatted words that were being written anew.
+type Document_Race struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Site  uint32                 `protobuf:"varint,1,opt,name=site,proto3" json:"site,omitempty"`
+	Base  []uint64               `protobuf:"varint,2,rep,packed,name=base,proto3" json:"base,omitempty"`
+	// The version to which this replica applied it.
+	Before        []uint64 `protobuf:"varint,3,rep,packed,name=before,proto3" json:"before,omitempty"`
+	Formats       bool     `protobuf:"varint,4,opt,name=formats,proto3" json:"formats,omitempty"`
+	Rewrites      bool     `protobuf:"varint,5,opt,name=rewrites,proto3" json:"rewrites,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Document_Race) Reset() {
+	*x = Document_Race{}
+	mi := &file_internal_core_pb_state_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Document_Race) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Document_Race) ProtoMessage() {}
+
+func (x *Document_Race) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_pb_state_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Document_Race.ProtoReflect.Descriptor instead.
+func (*Document_Race) Descriptor() ([]byte, []int) {
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{3, 5}
+}
+
+func (x *Document_Race) GetSite() uint32 {
+	if x != nil {
+		return x.Site
+	}
+	return 0
+}
+
+func (x *Document_Race) GetBase() []uint64 {
+	if x != nil {
+		return x.Base
+	}
+	return nil
+}
+
+func (x *Document_Race) GetBefore() []uint64 {
+	if x != nil {
+		return x.Before
+	}
+	return nil
+}
+
+func (x *Document_Race) GetFormats() bool {
+	if x != nil {
+		return x.Formats
+	}
+	return false
+}
+
+func (x *Document_Race) GetRewrites() bool {
+	if x != nil {
+		return x.Rewrites
+	}
+	return false
+}
+
 // Seen is what every later entry of one site will have seen.
 type Checkpoint_Seen struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2305,7 +2401,7 @@ type Checkpoint_Seen struct {
 
 func (x *Checkpoint_Seen) Reset() {
 	*x = Checkpoint_Seen{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[31]
+	mi := &file_internal_core_pb_state_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2317,7 +2413,7 @@ func (x *Checkpoint_Seen) String() string {
 func (*Checkpoint_Seen) ProtoMessage() {}
 
 func (x *Checkpoint_Seen) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[31]
+	mi := &file_internal_core_pb_state_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2351,7 +2447,7 @@ type Decider_Asked struct {
 
 func (x *Decider_Asked) Reset() {
 	*x = Decider_Asked{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[32]
+	mi := &file_internal_core_pb_state_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2363,7 +2459,7 @@ func (x *Decider_Asked) String() string {
 func (*Decider_Asked) ProtoMessage() {}
 
 func (x *Decider_Asked) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[32]
+	mi := &file_internal_core_pb_state_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2405,7 +2501,7 @@ type ArchiveReply_Block struct {
 
 func (x *ArchiveReply_Block) Reset() {
 	*x = ArchiveReply_Block{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[33]
+	mi := &file_internal_core_pb_state_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2417,7 +2513,7 @@ func (x *ArchiveReply_Block) String() string {
 func (*ArchiveReply_Block) ProtoMessage() {}
 
 func (x *ArchiveReply_Block) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[33]
+	mi := &file_internal_core_pb_state_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2475,7 +2571,7 @@ const file_internal_core_pb_state_proto_rawDesc = "" +
 	"\rimage_version\x18\x01 \x03(\x04R\fimageVersion\x12)\n" +
 	"\x05image\x18\x02 \x03(\v2\x13.quillmesh.ChunkRefR\x05image\x12&\n" +
 	"\x04tail\x18\x03 \x03(\v2\x12.quillmesh.SegmentR\x04tail\x12-\n" +
-	"\x12replay_nanoseconds\x18\x04 \x01(\x03R\x11replayNanoseconds\"\xfb\a\n" +
+	"\x12replay_nanoseconds\x18\x04 \x01(\x03R\x11replayNanoseconds\"\xc7\t\n" +
 	"\bDocument\x12\x18\n" +
 	"\aversion\x18\x01 \x03(\x04R\aversion\x12\x18\n" +
 	"\atouched\x18\x02 \x03(\x04R\atouched\x12\x1c\n" +
@@ -2495,7 +2591,9 @@ const file_internal_core_pb_state_proto_rawDesc = "" +
 	"legal_hold\x18\x14 \x03(\x04R\tlegalHold\x121\n" +
 	"\x06titles\x18\x1e \x03(\v2\x19.quillmesh.Document.TitleR\x06titles\x12:\n" +
 	"\x19changed_unix_milliseconds\x18\x1f \x01(\x03R\x17changedUnixMilliseconds\x12.\n" +
-	"\bsettings\x182 \x03(\v2\x12.quillmesh.SettingR\bsettings\x1a#\n" +
+	"\bsettings\x182 \x03(\v2\x12.quillmesh.SettingR\bsettings\x12\x1c\n" +
+	"\tformatted\x18F \x03(\x04R\tformatted\x12.\n" +
+	"\x05races\x18G \x03(\v2\x18.quillmesh.Document.RaceR\x05races\x1a#\n" +
 	"\aPromise\x12\x18\n" +
 	"\aversion\x18\x01 \x03(\x04R\aversion\x1aV\n" +
 	"\tCandidate\x12\x18\n" +
@@ -2513,7 +2611,13 @@ const file_internal_core_pb_state_proto_rawDesc = "" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04text\x18\x03 \x01(\fR\x04text\x12\x12\n" +
-	"\x04rank\x18\x04 \x01(\x04R\x04rank\"]\n" +
+	"\x04rank\x18\x04 \x01(\x04R\x04rank\x1a|\n" +
+	"\x04Race\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\rR\x04site\x12\x12\n" +
+	"\x04base\x18\x02 \x03(\x04R\x04base\x12\x16\n" +
+	"\x06before\x18\x03 \x03(\x04R\x06before\x12\x18\n" +
+	"\aformats\x18\x04 \x01(\bR\aformats\x12\x1a\n" +
+	"\brewrites\x18\x05 \x01(\bR\brewrites\"]\n" +
 	"\aSetting\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\x06R\x03tag\x12\x14\n" +
@@ -2656,7 +2760,7 @@ func file_internal_core_pb_state_proto_rawDescGZIP() []byte {
 	return file_internal_core_pb_state_proto_rawDescData
 }
 
-var file_internal_core_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_internal_core_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_internal_core_pb_state_proto_goTypes = []any{
 	(*ChunkRef)(nil),           // 0: quillmesh.ChunkRef
 	(*Segment)(nil),            // 1: quillmesh.Segment
@@ -2689,10 +2793,11 @@ var file_internal_core_pb_state_proto_goTypes = []any{
 	(*Document_Fork)(nil),      // 28: quillmesh.Document.Fork
 	(*Document_Gap)(nil),       // 29: quillmesh.Document.Gap
 	(*Document_Title)(nil),     // 30: quillmesh.Document.Title
-	(*Checkpoint_Seen)(nil),    // 31: quillmesh.Checkpoint.Seen
-	(*Decider_Asked)(nil),      // 32: quillmesh.Decider.Asked
-	(*ArchiveReply_Block)(nil), // 33: quillmesh.ArchiveReply.Block
-	(*View)(nil),               // 34: quillmesh.View
+	(*Document_Race)(nil),      // 31: quillmesh.Document.Race
+	(*Checkpoint_Seen)(nil),    // 32: quillmesh.Checkpoint.Seen
+	(*Decider_Asked)(nil),      // 33: quillmesh.Decider.Asked
+	(*ArchiveReply_Block)(nil), // 34: quillmesh.ArchiveReply.Block
+	(*View)(nil),               // 35: quillmesh.View
 }
 var file_internal_core_pb_state_proto_depIdxs = []int32{
 	0,  // 0: quillmesh.Segment.chunk:type_name -> quillmesh.ChunkRef
@@ -2706,31 +2811,32 @@ var file_internal_core_pb_state_proto_depIdxs = []int32{
 	29, // 8: quillmesh.Document.gap:type_name -> quillmesh.Document.Gap
 	30, // 9: quillmesh.Document.titles:type_name -> quillmesh.Document.Title
 	4,  // 10: quillmesh.Document.settings:type_name -> quillmesh.Setting
-	31, // 11: quillmesh.Checkpoint.seen:type_name -> quillmesh.Checkpoint.Seen
-	7,  // 12: quillmesh.Checkpoint.decider:type_name -> quillmesh.Decider
-	4,  // 13: quillmesh.Checkpoint.settings:type_name -> quillmesh.Setting
-	32, // 14: quillmesh.Decider.asked:type_name -> quillmesh.Decider.Asked
-	3,  // 15: quillmesh.NamedDocument.document:type_name -> quillmesh.Document
-	5,  // 16: quillmesh.NamedDocument.tombstone:type_name -> quillmesh.Tombstone
-	34, // 17: quillmesh.Snapshot.view:type_name -> quillmesh.View
-	8,  // 18: quillmesh.Snapshot.documents:type_name -> quillmesh.NamedDocument
-	12, // 19: quillmesh.RecordReply.request:type_name -> quillmesh.RecordRequest
-	8,  // 20: quillmesh.RecordReply.documents:type_name -> quillmesh.NamedDocument
-	0,  // 21: quillmesh.Chunk.ref:type_name -> quillmesh.ChunkRef
-	14, // 22: quillmesh.ChunkRequest.chunks:type_name -> quillmesh.Chunk
-	14, // 23: quillmesh.ChunkReply.chunks:type_name -> quillmesh.Chunk
-	2,  // 24: quillmesh.ManifestReply.manifest:type_name -> quillmesh.Manifest
-	1,  // 25: quillmesh.ManifestReply.history:type_name -> quillmesh.Segment
-	14, // 26: quillmesh.PayloadPush.chunk:type_name -> quillmesh.Chunk
-	0,  // 27: quillmesh.PayloadSaved.ref:type_name -> quillmesh.ChunkRef
-	33, // 28: quillmesh.ArchiveReply.blocks:type_name -> quillmesh.ArchiveReply.Block
-	23, // 29: quillmesh.IDRequest.rows:type_name -> quillmesh.IDRow
-	23, // 30: quillmesh.IDReply.rows:type_name -> quillmesh.IDRow
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	31, // 11: quillmesh.Document.races:type_name -> quillmesh.Document.Race
+	32, // 12: quillmesh.Checkpoint.seen:type_name -> quillmesh.Checkpoint.Seen
+	7,  // 13: quillmesh.Checkpoint.decider:type_name -> quillmesh.Decider
+	4,  // 14: quillmesh.Checkpoint.settings:type_name -> quillmesh.Setting
+	33, // 15: quillmesh.Decider.asked:type_name -> quillmesh.Decider.Asked
+	3,  // 16: quillmesh.NamedDocument.document:type_name -> quillmesh.Document
+	5,  // 17: quillmesh.NamedDocument.tombstone:type_name -> quillmesh.Tombstone
+	35, // 18: quillmesh.Snapshot.view:type_name -> quillmesh.View
+	8,  // 19: quillmesh.Snapshot.documents:type_name -> quillmesh.NamedDocument
+	12, // 20: quillmesh.RecordReply.request:type_name -> quillmesh.RecordRequest
+	8,  // 21: quillmesh.RecordReply.documents:type_name -> quillmesh.NamedDocument
+	0,  // 22: quillmesh.Chunk.ref:type_name -> quillmesh.ChunkRef
+	14, // 23: quillmesh.ChunkRequest.chunks:type_name -> quillmesh.Chunk
+	14, // 24: quillmesh.ChunkReply.chunks:type_name -> quillmesh.Chunk
+	2,  // 25: quillmesh.ManifestReply.manifest:type_name -> quillmesh.Manifest
+	1,  // 26: quillmesh.ManifestReply.history:type_name -> quillmesh.Segment
+	14, // 27: quillmesh.PayloadPush.chunk:type_name -> quillmesh.Chunk
+	0,  // 28: quillmesh.PayloadSaved.ref:type_name -> quillmesh.ChunkRef
+	34, // 29: quillmesh.ArchiveReply.blocks:type_name -> quillmesh.ArchiveReply.Block
+	23, // 30: quillmesh.IDRequest.rows:type_name -> quillmesh.IDRow
+	23, // 31: quillmesh.IDReply.rows:type_name -> quillmesh.IDRow
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_pb_state_proto_init() }
@@ -2745,7 +2851,7 @@ func file_internal_core_pb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_pb_state_proto_rawDesc), len(file_internal_core_pb_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

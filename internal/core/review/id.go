@@ -33,6 +33,8 @@ const (
 	Negotiated Act = "negotiated"
 	// Converted brings a document's structure up to format 12. Its subject names the version that it converts.
 	Converted Act = "converted"
+	// Listed puts on the list To check what two edits that raced have cost each other. It has no subject.
+	Listed Act = "listed"
 	// Cleared removes a request that came too late, or the oldest outdated suggestions.
 	Cleared Act = "cleared"
 )

@@ -235,7 +235,7 @@ func (s *Service) checkFit(c *call, d *document.Document, edit *Edit, base docum
 		return false, s.refuseOnceFresh(c, errUnmade) // Another site may have been able to make it.
 	case !c.large.pushed() && !c.planning.long && s.config.Resources.Overdrawn(edit.payer(), s.now()):
 		return false, s.refuse(c, errOverdrawn)
-	case d.MergeBacklog() > s.config.Patience:
+	case d.MergeBacklog() > s.config.Patience, len(d.Races()) > mostRaces:
 		return false, s.refuse(c, errBacklogged)
 	}
 	if why := s.checkDisk(c, edit.payer()); why != nil {

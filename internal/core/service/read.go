@@ -57,6 +57,9 @@ func (read *Read) try(s *Service, c *call) *problem.Error {
 	if t == nil || !t.Version().Includes(wanted) {
 		return s.awaitText(c, err)
 	}
+	if read.Checked && read.At == "" && s.awaitsRaces(c, d) {
+		return errChecking
+	}
 	if read.At == "" {
 		at = t.Version()
 	}

@@ -107,6 +107,8 @@ type Read struct {
 	// Other readers decode it apart, so that no edit waits for them.
 	ForEdit bool
 	Bare    bool // only the version is wanted, so the Reading has no Text
+	// Checked waits, unless At is set, until what raced with formatting has been listed. A cut-off site does not wait.
+	Checked bool
 	// Plain says that the words themselves are wanted, which may never be older than some that were borrowed.
 	Plain bool
 	// OrBorrow gives ErrSuperseded in the place of a wait for a large text to be copied: see Borrow.

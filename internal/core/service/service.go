@@ -3,7 +3,7 @@
 //
 // An edit goes through admit.go and tokens.go into the log. When its entry has been applied and merged, outcome.go answers it.
 // The deciding site answers requests about suggestions in decide.go, and every site waits for those answers in verdict.go.
-// It also orders the changes of settings, in settings.go.
+// It also orders the changes of settings, in settings.go. Every site checks the edits that raced with formatting, in races.go.
 package service
 
 import (
@@ -126,6 +126,7 @@ type Service struct {
 	steerSoon  bool
 
 	converting  map[string]bool // the documents that have a conversion among the calls
+	raceChecks  []*raceCheck
 	awaited     awaited
 	term        termState
 	history     *history.Keeper
@@ -156,6 +157,7 @@ type call struct {
 	large   *large        // if the edit is one
 	atLeast *mesh.Vector  // the version that a read must include, once it waits only for the text
 	freshAt mesh.Instant  // of atLeast, for a History
+	checked *mesh.Vector  // the version whose races a read waits for
 
 	planning planning // of an edit
 }
@@ -191,7 +193,7 @@ func (s *Service) Close() { s.history.Close() }
 
 // SetState is called at the start, and again after a snapshot.
 func (s *Service) SetState(m *state.Machine) {
-	s.state, s.changed = m, true
+	s.state, s.changed, s.raceChecks = m, true, nil
 	s.term.inherited = &barrier{entries: m.Applied()}
 	s.expireAwaited(true)
 }
@@ -235,7 +237,7 @@ func (s *Service) Woken() bool { return s.woken }
 
 // Busy reports whether any request has no answer yet, or a suggestion may wait for the decider.
 func (s *Service) Busy() bool {
-	return len(s.waiting)+len(s.logged)+len(s.awaited.inOrder) > 0 || s.state.Decider.Waiting()
+	return len(s.waiting)+len(s.logged)+len(s.awaited.inOrder)+len(s.raceChecks) > 0 || s.state.Decider.Waiting()
 }
 
 // eagerRetries is how many waiting calls are worth trying after every change, rather than at every tick.
@@ -269,6 +271,7 @@ func (s *Service) Serve(tick bool) {
 		s.retry()
 	}
 	s.decide(tick)
+	s.checkRaces()
 	s.history.Advance(s.state.Docs, s.historyClock(), tick)
 	if tick {
 		s.expireLogged()

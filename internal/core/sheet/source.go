@@ -17,6 +17,21 @@ func At(f *text.Frozen, version mesh.Vector) *Sheet {
 	return Open(frozen{stored{f, version}, f.Reader(version)})
 }
 
+// AsOf is At, but its characters have only the paints of another version, which must be usable too.
+func AsOf(f *text.Frozen, version, painted mesh.Vector) *Sheet {
+	return Open(repainted{frozen{stored{f, version}, f.Reader(version)}, f, painted})
+}
+
+type repainted struct {
+	frozen
+	text    *text.Frozen
+	painted mesh.Vector
+}
+
+func (r repainted) Runs(from, to int) iter.Seq[text.Run] {
+	return r.text.RunsAsOf(r.version, r.painted, from, to)
+}
+
 // store is what a text.Doc and a text.Frozen have in common.
 type store interface {
 	Runs(at mesh.Vector, from, to int) iter.Seq[text.Run]

@@ -6,10 +6,11 @@ import (
 	"reflect"
 	"testing"
 
-	"quillmesh.dev/quillmesh/internal/check/known"
+	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure/operation"
 	"quillmesh.dev/quillmesh/internal/core/structure/property"
+	"quillmesh.dev/quillmesh/internal/core/structure/race"
 	"quillmesh.dev/quillmesh/internal/core/structure/rewrite"
 	"quillmesh.dev/quillmesh/internal/core/structure/stored"
 	"quillmesh.dev/quillmesh/internal/core/text"
@@ -59,8 +60,16 @@ func TestFormattingThatAMoveHadNotSeenIsKeptOrListed(t *testing.T) {
 	}
 }
 
-func TestBugAPlainRewriteDropsFormattingThatIsOnItsWayFromAnotherSite(t *testing.T) {
-	known.Bug(t, "desk-14", "whether it is bold, or listed: got false")
+// syncAndCheck has the first site check its race with the one edit that the second has made, as a node would.
+func (o opened) syncAndCheck(base mesh.Vector) {
+	raced := document.Race{Site: 1, Base: base, Before: o.Docs[0].Version(), Formats: true}
+	o.Sync()
+	check, now := race.NewCheck(o.Docs[0].Freeze()), o.Docs[0].Version()
+	check.Add(raced)
+	o.log(0, text.Edit{Base: now, Values: check.List(now)})
+}
+
+func TestFormattingOnItsWayFromAnotherSiteIsListedIfARewriteDropsIt(t *testing.T) {
 	o := open(t, bodyFile(paragraphsOfLines("Fees are due.\n")))
 	o.want("the error", o.Request(1, nil, operation.Operation{Op: "format", To: len("Fees"), Set: property.Look{"bold": true}}), nil)
 	e := text.Edit{Base: o.Docs[0].Version()}
@@ -69,7 +78,7 @@ func TestBugAPlainRewriteDropsFormattingThatIsOnItsWayFromAnotherSite(t *testing
 	rewrite.Apply(p, []text.Patch{{Delete: len("Fees are due"), Insert: "Fees are paid"}})
 	v.EmitPlain(p, text.Editing, &e)
 	o.log(0, e)
-	o.Sync()
+	o.syncAndCheck(e.Base)
 	o.want("whether it is bold, or listed", o.Open(0).Sheet.LookAt(0).Get("bold") != "" || len(o.listed()) > 0, true)
 }
 
@@ -86,14 +95,14 @@ func TestFormattingIsListedOnlyIfItsOwnWordsWereMoved(t *testing.T) {
 	}
 }
 
-func TestBugAMoveOfARetypedLineOfPlainTextDropsFormattingUnlisted(t *testing.T) {
-	known.Bug(t, "turns-9", "the items: got 0")
+func TestFormattingOnItsWayFromAnotherSiteIsListedIfItsRetypedLineMoves(t *testing.T) {
 	n := &talks{opened: open(t, bodyFile(para()))}
 	n.sites = start(text.Edit{Patches: []text.Patch{{Insert: "Fees are due.\nSigned.\n"}}})
 	n.want("the error", n.Request(1, nil, operation.Operation{Op: "format", To: len("Fees"), Set: property.Look{"bold": true}}), nil)
+	base := n.Docs[0].Version()
 	n.replace("due", "paid")
 	n.moveClause("Fees are paid.\n")
-	n.Sync()
+	n.syncAndCheck(base)
 	n.want("the items", len(n.listed()), 1)
 }
 

@@ -42,6 +42,14 @@ func NoteMissed(values map[string]string, base *sheet.Sheet, formatted []sheet.S
 	}
 }
 
+// NoteLost adds the register for some formatted words of a base, whose formatting is known to be lost.
+func NoteLost(values map[string]string, base *sheet.Sheet, at int, words string) {
+	(&rewriting{base: base, values: values}).note(base.ParagraphAt(at), words)
+}
+
+// IsListed reports whether the register with a key has an item on the list.
+func IsListed(s *sheet.Sheet, key string) bool { return racedMove(s.RivalValues(key)) != "" }
+
 // RecordSplits is for the plan of a plain edit, and reports whether it has changed that.
 // If it splits a line that has got its first style since the base, the last part has that too, and no concurrent edit can take it away.
 func RecordSplits(p *sheet.Plan) bool {
@@ -86,13 +94,20 @@ func hasAnyWordOf(written, words string) bool {
 	return len(all) > 0 && (strings.Contains(written, all[0]) || strings.Contains(written, all[len(all)-1]))
 }
 
+func isInWord(c rune) bool { return unicode.IsLetter(c) || unicode.IsDigit(c) }
+
+// areWholeWords is false of some characters that begin or end within a word.
+func (r *rewriting) areWholeWords(from, to int) bool {
+	isWithin := func(at int) bool { return strings.TrimFunc(r.base.Text(at-1, at+1), isInWord) == "" }
+	return !isWithin(from) && !isWithin(to)
+}
+
 // mayHaveMoved reports whether any patch writes the whole word in which some characters that one deleted begin, or that in which they end.
 // What is written strictly inside the range that is reached does not count.
 func (r *rewriting) mayHaveMoved(from, to int, reached sheet.Span) bool {
 	if r.searches++; r.searches > mostCompared {
 		return false
 	}
-	isInWord := func(c rune) bool { return unicode.IsLetter(c) || unicode.IsDigit(c) }
 	before, behind := r.base.Text(max(0, from-longestMoved), from), r.base.Text(to, to+longestMoved)
 	before, behind = before[len(strings.TrimRightFunc(before, isInWord)):], behind[:len(behind)-len(strings.TrimLeftFunc(behind, isInWord))]
 	all := strings.Fields(before + r.base.Text(from, to) + behind)
@@ -111,7 +126,7 @@ func (r *rewriting) checkWords(formatted sheet.Span) {
 		deleted := r.base.Text(from, to)
 		words, isReached := strings.TrimSpace(deleted), formatted.From < from && to < formatted.To
 		isInPlace := hasAnyWordOf(patch.Insert, words)
-		if words == "" || isReached && (isInPlace || !strings.Contains(deleted, "\n")) {
+		if words == "" || isReached && (isInPlace || !strings.Contains(deleted, "\n") && !r.areWholeWords(from, to)) {
 			continue
 		}
 		if isInPlace || r.mayHaveMoved(from, to, formatted) {

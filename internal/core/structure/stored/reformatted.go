@@ -2,6 +2,7 @@ package stored
 
 import (
 	"iter"
+	"math"
 	"slices"
 	"strings"
 
@@ -46,7 +47,7 @@ func ReformattedUnder(d *text.Doc, base mesh.Vector, patches []text.Patch) *Refo
 	if places == nil {
 		return nil
 	}
-	return compareLooks(d, base, places, func() *sheet.Sheet { return sheet.Live(d, d.Version()) })
+	return compareLooks(d, since(base, d), places, func() *sheet.Sheet { return sheet.Live(d, d.Version()) })
 }
 
 const searchStep = 256
@@ -67,8 +68,18 @@ type painted interface {
 	RunsAsOf(at, later mesh.Vector, from, to int) iter.Seq[text.Run]
 }
 
+// A comparison is of the looks that two versions give the characters of a base, in up to so many runs.
+type comparison struct {
+	base, was, is mesh.Vector
+	mostRuns      int
+}
+
+func since(base mesh.Vector, d painted) comparison {
+	return comparison{base, base, d.Version(), mostReformatted}
+}
+
 // compareLooks takes places in any order, which may overlap.
-func compareLooks(d painted, base mesh.Vector, places []sheet.Span, openNewest func() *sheet.Sheet) *Reformatted {
+func compareLooks(d painted, c comparison, places []sheet.Span, openNewest func() *sheet.Sheet) *Reformatted {
 	var all Reformatted
 	var newest *sheet.Sheet
 	compare := func(at, length int, was, is text.Look) {
@@ -87,9 +98,9 @@ func compareLooks(d painted, base mesh.Vector, places []sheet.Span, openNewest f
 		}
 	}
 	slices.SortFunc(places, func(a, b sheet.Span) int { return a.From - b.From })
-	at, left := 0, 2*mostReformatted
+	at, left := 0, 2*c.mostRuns
 	runs := func(asOf mesh.Vector, to, most int) (runs []text.Run) {
-		for run := range d.RunsAsOf(base, asOf, at, to) {
+		for run := range d.RunsAsOf(c.base, asOf, at, to) {
 			if runs, left = append(runs, run), left-1; len(runs) >= most {
 				break
 			}
@@ -98,8 +109,8 @@ func compareLooks(d painted, base mesh.Vector, places []sheet.Span, openNewest f
 	}
 	for ; len(places) > 0 && left > 0; places = places[1:] {
 		at = max(at, places[0].From)
-		were := runs(base, places[0].To, left/2)
-		for are := runs(d.Version(), places[0].To, left); len(were) > 0 && len(are) > 0; {
+		were := runs(c.was, places[0].To, left/2)
+		for are := runs(c.is, places[0].To, left); len(were) > 0 && len(are) > 0; {
 			length := min(were[0].Length, are[0].Length)
 			compare(at, length, were[0].Look, are[0].Look)
 			at, were, are = at+length, after(were, length), after(are, length)
@@ -157,23 +168,42 @@ func (v *Version) missed(p *sheet.Plan, paints []text.Paint) map[string]string {
 	if own, marks := read.FormattedBy(paints), p.FirstMarks(); len(own)+len(marks) > 0 {
 		read.NoteMissed(values, p.Base(), own, marks, f.Diff(base, f.Version()))
 	}
+	patches := p.Patches()
+	if theirs := reformatted(f, since(base, f), patches, p.Base()); theirs != nil {
+		read.NoteMissed(values, p.Base(), theirs.formatted, theirs.marks, patches)
+	}
+	return values
+}
+
+// ReformattedBetween compares the looks that two versions give those characters of a base which some patches may
+// write again. It has no bound, so it is for a job. It returns nil if they are the same.
+func ReformattedBetween(f *text.Frozen, base, was, is mesh.Vector, patches []text.Patch) *Reformatted {
+	return reformatted(f, comparison{base, was, is, math.MaxInt / 2}, patches, sheet.At(f, base))
+}
+
+func reformatted(f *text.Frozen, c comparison, patches []text.Patch, base *sheet.Sheet) *Reformatted {
+	_, _, isConverted := format11.MarkOf(sheet.At(f, c.was))
+	if !f.MayHaveValues() || f.MayHavePins(format11.PinKinds) && !isConverted {
+		return nil
+	}
 	var places []sheet.Span
-	patches, lineEnd := p.Patches(), -1
+	lineEnd := -1
 	for _, patch := range patches {
 		end := patch.At + patch.Delete
 		if patch.Delete > 0 { // The neighbours tell whether the formatting reaches the new words.
 			places = append(places, sheet.Span{From: patch.At - 1, To: end + 1})
 		}
 		if strings.Contains(patch.Insert, "\n") && end > lineEnd {
-			lineEnd = p.Base().ParagraphAt(end).To
+			lineEnd = base.ParagraphAt(end).To
 			places = append(places, sheet.Span{From: lineEnd, To: lineEnd + 1})
 		}
 	}
-	if _, _, isConverted := format11.MarkOf(sheet.At(f, base)); !f.MayHaveValues() || f.MayHavePins(format11.PinKinds) && !isConverted {
-		return values
-	}
-	if theirs := compareLooks(f, base, places, func() *sheet.Sheet { return sheet.At(f, f.Version()) }); theirs != nil {
-		read.NoteMissed(values, p.Base(), theirs.formatted, theirs.marks, patches)
-	}
-	return values
+	return compareLooks(f, c, places, func() *sheet.Sheet { return sheet.At(f, c.is) })
 }
+
+// Stretches are the characters whose formatting has changed. Each look has the keys that have, with the new
+// value after an equals sign.
+func (r *Reformatted) Stretches() []sheet.Span { return r.formatted }
+
+// Marks are those of the lines that have got their first.
+func (r *Reformatted) Marks() []sheet.FirstMark { return r.marks }

@@ -1,0 +1,208 @@
+package race
+
+import (
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/structure/read"
+	"quillmesh.dev/quillmesh/internal/core/structure/rewrite"
+	"quillmesh.dev/quillmesh/internal/core/structure/stored"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// A span is the edits that one version has and an earlier one lacks.
+type span struct{ from, to mesh.Vector }
+
+// mostSearched bounds the stretches whose words are looked for in all that was written.
+const mostSearched = 1000
+
+// noteLosses adds a register for each line whose formatting by some edits was lost to the patches of others.
+// It judges by the sheet that has both, since no entry says what its planner had seen.
+func noteLosses(lost map[string]string, f *text.Frozen, rewriting, formatting span, both *sheet.Sheet) {
+	if rewriting.from == rewriting.to || formatting.from == formatting.to {
+		return
+	}
+	patches := f.Diff(rewriting.from, rewriting.to)
+	changed := stored.ReformattedBetween(f, rewriting.from, formatting.from, formatting.to, patches)
+	if changed == nil {
+		return
+	}
+	base := sheet.AsOf(f, rewriting.from, formatting.from)
+	informed := sheet.NewPlan(changed.Over(base), vocab.NoEdit, 0)
+	if len(patches) > 1 && rewriting.from == formatting.to {
+		rewrite.Apply(informed, rejoined(base, patches, f.Diff(formatting.from, formatting.to)))
+	} else {
+		rewrite.Apply(informed, patches)
+	}
+	c := comparison{base, sheet.AsOf(f, rewriting.to, rewriting.to.Join(formatting.to)), informed.Sheet, patches, lost}
+	marks := slices.DeleteFunc(slices.Clone(changed.Marks()), func(m sheet.FirstMark) bool {
+		return !m.IsStyled || read.IsListed(both, read.FormattingPrefix+string(m.Stored.ID()))
+	})
+	read.NoteMissed(lost, base, c.checkWords(changed.Stretches()), c.checkLines(marks), patches)
+}
+
+// rejoined makes one again of the patches that only some earlier ones, which led to their base, have parted.
+func rejoined(base *sheet.Sheet, patches, earlier []text.Patch) (whole []text.Patch) {
+	ends, shift := map[int]int{}, 0 // of what those inserted, by where that begins
+	for _, p := range earlier {
+		length := utf8.RuneCountInString(p.Insert)
+		ends[p.At+shift], shift = p.At+shift+length, shift+length-p.Delete
+	}
+	for n := 1; len(patches) > 0; patches, n = patches[n:], 1 {
+		end := patches[0].At + patches[0].Delete
+		for ; n < len(patches) && ends[end] == patches[n].At; n++ {
+			end = patches[n].At + patches[n].Delete
+		}
+		whole = append(whole, rewrite.Whole(base, patches[0].At, end, patches[:n]))
+	}
+	return whole
+}
+
+// A comparison is of the sheet that some patches left, with the one that the rule for plain edits would have left had
+// it seen the formatting. Its methods note what is lost by that rule. They return what the rule cannot answer for,
+// since it follows no words from one line to another.
+type comparison struct {
+	base, actual, informed *sheet.Sheet
+	patches                []text.Patch
+	lost                   map[string]string
+}
+
+func (c comparison) checkWords(stretches []sheet.Span) (doubtful []sheet.Span) {
+	written := c.readWritten()
+	for i, stretch := range stretches {
+		at, words := c.deletedOf(stretch)
+		if words != "" && written.lacks(stretch.Look) {
+			read.NoteLost(c.lost, c.base, at, words)
+		} else if words != "" && (i >= mostSearched || !written.hasCarried(words, stretch.Look)) {
+			doubtful = append(doubtful, stretch)
+		}
+	}
+	return doubtful
+}
+
+func (c comparison) checkLines(marks []sheet.FirstMark) (doubtful []sheet.FirstMark) {
+	if len(marks) == 0 {
+		return nil
+	}
+	actual, due := linesByID(c.actual), linesByID(c.informed)
+	for _, m := range marks {
+		id := m.Stored.ID()
+		if slices.ContainsFunc(due[id], func(at int) bool { return !slices.Contains(actual[id], at) }) {
+			line := c.base.ParagraphAt(m.At)
+			read.NoteLost(c.lost, c.base, m.At, c.base.Text(line.From, line.To))
+		} else if actual[id] == nil || len(deleting(c.patches, m.At, m.At+1)) == 0 {
+			doubtful = append(doubtful, m)
+		}
+	}
+	return doubtful
+}
+
+func linesByID(s *sheet.Sheet) map[sheet.ID][]int {
+	starts := map[sheet.ID][]int{}
+	for line := range s.Paragraphs(0, s.Len()) {
+		for id := range line.IDs() {
+			starts[id] = append(starts[id], line.From)
+		}
+	}
+	return starts
+}
+
+// deleting gives the patches that delete any of some characters.
+func deleting(patches []text.Patch, from, to int) (found []text.Patch) {
+	first, _ := slices.BinarySearchFunc(patches, from, func(p text.Patch, at int) int { return p.At + p.Delete - 1 - at })
+	for _, p := range patches[first:] {
+		if p.At >= to {
+			break
+		} else if p.Delete > 0 {
+			found = append(found, p)
+		}
+	}
+	return found
+}
+
+// deletedOf gives the words that the patches delete of a stretch, and where the first are.
+func (c comparison) deletedOf(stretch sheet.Span) (at int, words string) {
+	var all []string
+	for _, p := range deleting(c.patches, stretch.From, stretch.To) {
+		from := max(p.At, stretch.From)
+		if all == nil {
+			at = from
+		}
+		all = append(all, strings.Fields(c.base.Text(from, min(p.At+p.Delete, stretch.To)))...)
+	}
+	return at, strings.Join(all, " ")
+}
+
+// written is all that some patches inserted.
+type written struct {
+	runs []run
+	// missing has each key and value that the rule for plain edits would have given some of it, and that this lacks.
+	missing map[change]bool
+	words   map[text.Look]string // see with
+}
+
+type run struct {
+	words string
+	look  text.Look
+}
+
+// A change is a key of a stretch's look, and its value.
+type change struct{ key, value string }
+
+func (c comparison) readWritten() *written {
+	w, shift := &written{missing: map[change]bool{}, words: map[text.Look]string{}}, 0
+	for _, p := range c.patches {
+		from, length := p.At+shift, utf8.RuneCountInString(p.Insert)
+		for is := range c.actual.Spans(from, from+length) {
+			w.runs = append(w.runs, run{c.actual.Text(is.From, is.To), is.Look})
+			for due := range c.informed.Spans(is.From, is.To) {
+				for key, value := range sheet.Changes(is.Look, due.Look) {
+					w.missing[change{key, "=" + value}] = true
+				}
+			}
+		}
+		w.runs, shift = append(w.runs, run{words: "\n"}), shift+length-p.Delete
+	}
+	return w
+}
+
+func (w *written) lacks(changes text.Look) bool {
+	for key, value := range changes.All() {
+		if w.missing[change{key, value}] {
+			return true
+		}
+	}
+	return false
+}
+
+// hasCarried reports whether each of some words that is written again is so with some changes, at least once.
+func (w *written) hasCarried(words string, changes text.Look) bool {
+	all := strings.Fields(words)
+	isBare := func(word string) bool {
+		return !strings.Contains(w.with(changes), word) && strings.Contains(w.with(""), word)
+	}
+	return !isBare(all[0]) && !isBare(all[len(all)-1])
+}
+
+// with gives the words that have some changes, and a line feed in the place of any others.
+func (w *written) with(changes text.Look) string {
+	if words, found := w.words[changes]; found {
+		return words
+	}
+	var out strings.Builder
+	for _, r := range w.runs {
+		words := r.words
+		for key, value := range changes.All() {
+			if "="+r.look.Get(key) != value {
+				words = "\n"
+			}
+		}
+		out.WriteString(words)
+	}
+	w.words[changes] = out.String()
+	return out.String()
+}
