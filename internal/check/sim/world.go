@@ -41,6 +41,8 @@ type World struct {
 	settings
 	upgrade
 
+	holdsCompute bool // no job that keeps a core busy may begin
+
 	trace   io.Writer
 	failure error
 }
