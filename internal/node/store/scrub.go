@@ -88,6 +88,9 @@ func (s *Store) scrub(ctx context.Context) (err error) {
 	if err := s.users.await(ctx); err != nil { // A compaction keeps whatever a View can still see.
 		return err
 	}
+	if err := s.overlap(ranges); err != nil {
+		return err
+	}
 	if err := s.emptyOldLogs(ctx); err != nil {
 		return err
 	}
@@ -97,6 +100,19 @@ func (s *Store) scrub(ctx context.Context) (err error) {
 		}
 	}
 	return s.chain.commit(s.db, done)
+}
+
+// overlap writes something that spans each range and changes nothing: the deletion of its range keys, which the store never sets.
+// Pebble rewrites a table of the last level only to merge another into it, and a compaction that ran while a View
+// was open may have left a value there together with its deletion.
+func (s *Store) overlap(ranges map[keyRange]bool) error {
+	b := s.db.NewBatch()
+	for r := range ranges {
+		if err := b.RangeKeyDelete([]byte(r.from), []byte(r.to), nil); err != nil {
+			return err
+		}
+	}
+	return s.chain.commit(s.db, b)
 }
 
 // scrubRequests adds the removal of each request to done.
