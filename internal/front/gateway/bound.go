@@ -36,9 +36,9 @@ type bounded struct {
 	body          []byte // what the provider is sent
 	model         string
 	streamed      bool
-	usageUnasked  bool      // the gateway has asked for the stream's usage, and the agent has not
-	capSupplied   bool      // by the gateway
-	olderCap      string    // the cap as a field under its older name, if the request has only the newer
+	usageUnasked  bool // the gateway has asked for the stream's usage, and the agent has not
+	capSupplied   bool // by the gateway
+	additions     []addition
 	choices       int64     // how many answers are asked for
 	replayed      []thought // whose hidden tokens input does not count
 	input, output int64

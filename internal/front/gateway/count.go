@@ -33,7 +33,10 @@ var (
 
 func (d Dialect) counter(suffix string) *Dialect {
 	d.Route, d.path, d.onlyCounts = d.Route+suffix, d.path+suffix, true
-	d.limit = func(fields, *bounded) error { return nil }
+	d.limit = func(f fields, _ *bounded) error {
+		delete(f, "store") // A count has no such field.
+		return nil
+	}
 	return &d
 }
 

@@ -230,7 +230,7 @@ func (c *call) check() (err error) {
 	if c.Dialect == Responses && isPro(c.model) && len(c.provider.models) == 0 {
 		return errMayRepeat
 	}
-	c.addOlderCap()
+	c.addFields()
 	return c.provider.checkModel(c.Dialect.Name, c.model)
 }
 
@@ -273,7 +273,7 @@ func (c *call) run(w http.ResponseWriter) error {
 	defer cancel()
 	go c.keepRenewing(ctx)
 
-	response, heard, err := c.sendCapped(ctx)
+	response, heard, err := c.sendWithAdditions(ctx)
 	switch {
 	case err != nil && !heard:
 		c.end(reading{turnedAway: true})

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"bytes"
-	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -75,6 +74,14 @@ func listsProbabilities(wanted jsontext.Value, b *bounded) error {
 }
 
 func limitOpenAI(f fields, b *bounded) error {
+	if f["store"].Kind() == 't' {
+		delete(f, "metadata") // It labels what is stored, and OpenAI refuses it on a call that is not.
+	}
+	if delete(f, "store"); f["metadata"] == nil {
+		b.additions = []addition{storeNothing}
+	} else {
+		f.set("store", false) // That refusal speaks of store, and must not get it taken out.
+	}
 	for _, name := range []string{"max_tokens", "max_completion_tokens"} {
 		limit, err := f.count(name, 1, maxTokens/maxChoices)
 		if err != nil {
@@ -87,7 +94,7 @@ func limitOpenAI(f fields, b *bounded) error {
 		f.set("max_completion_tokens", b.output)
 	}
 	if f["max_tokens"] == nil {
-		b.olderCap = fmt.Sprintf(`"max_tokens":%d,`, b.output)
+		b.additions = append(b.additions, olderCap(b.output))
 	}
 	var err error
 	b.choices, err = f.count("n", 1, maxChoices)

@@ -83,32 +83,35 @@ func failureIn(data []byte) *failure {
 	if !bytes.Contains(data, []byte(`"error"`)) || json.Unmarshal(data, &event, lenient) != nil {
 		return nil
 	}
-	if found := cmp.Or(event.Error, event.Response.Error); found != nil || event.Type != "error" {
-		return found
+	found := cmp.Or(event.Error, event.Response.Error)
+	if found == nil && event.Type == "error" {
+		found = &event.failure
 	}
-	return &event.failure
+	if found == nil || found.Type == "" && found.Code == nil && found.Message == "" {
+		return nil
+	}
+	return found
 }
 
-// refusals has the types and codes that providers give to too long a request, a 429 or a 529. In an answer that has begun with 200, only these tell.
-// Any other error may have come after reasoning, of which an answer need show nothing.
-var refusals = []string{
-	"context_length_exceeded",
-	"rate_limit_error", "rate_limit_exceeded", "insufficient_quota", "too_many_requests", "429",
-	"overloaded_error", "server_is_overloaded", "service_unavailable_error",
+// unknownOutcomes are the types and codes of the errors that would come with 408, 502 or 504. The model may have gone on behind those.
+var unknownOutcomes = []string{"408", "502", "504", "timeout", "timeout_error", "request_timeout", "gateway_timeout", "bad_gateway"}
+
+// lateCodes are given for what a model has written, of which the answer then shows nothing.
+var lateCodes = []string{"tool_use_failed", "json_validate_failed"}
+
+func (f *failure) isAmong(names []string) bool {
+	return slices.Contains(names, f.Type) || slices.Contains(names, fmt.Sprint(f.Code))
 }
 
-// turnsAway reports whether an event, or a body that came with 200, is a refusal in another form.
-func (d *Dialect) turnsAway(data []byte) bool {
-	f := failureIn(data)
-	if f == nil || d.isLate(f) {
-		return false
-	}
-	return slices.Contains(refusals, f.Type) || slices.Contains(refusals, fmt.Sprint(f.Code))
+// turnsAway reports whether an error that came after the status 200 would have been a refusal with a status of its own.
+func (d *Dialect) turnsAway(f *failure) bool {
+	return f != nil && !d.isLate(f) && !f.isAmong(unknownOutcomes)
 }
 
 // isLate reports whether the provider gives such an error after its model has worked.
 func (d *Dialect) isLate(f *failure) bool {
-	return f != nil && slices.ContainsFunc(d.lateErrors, func(start string) bool { return strings.HasPrefix(f.Message, start) })
+	return f != nil && (f.isAmong(lateCodes) ||
+		slices.ContainsFunc(d.lateErrors, func(start string) bool { return strings.HasPrefix(f.Message, start) }))
 }
 
 // isRefusal reports whether a status shows that the model did no billed work. A proxy's 502 or 504 does not: the model may have gone on behind it.

@@ -32,7 +32,7 @@ var phrasesOf = map[*Dialect]phrases{
 		reasoning: `{"type":"response.output_item.added","item":{"type":"reasoning"}}`,
 		words:     `{"type":"response.output_text.delta","delta":"error"}`,
 		refusal:   `{"type":"response.failed","response":{"status":"failed","error":{"code":"rate_limit_exceeded"},"usage":{"input_tokens":0,"output_tokens":0}}}`,
-		fault:     `{"type":"response.failed","response":{"status":"failed","error":{"code":"server_error"}}}`,
+		fault:     `{"type":"response.failed","response":{"status":"failed","error":{"code":"server_error","message":"The model produced invalid content."}}}`,
 		usage:     `{"type":"response.completed","response":{"usage":{"input_tokens":%d,"output_tokens":%d}}}`,
 		whole:     `{"output":[{"type":"message"}],"usage":{"input_tokens":%d,"output_tokens":%d}}`,
 	},

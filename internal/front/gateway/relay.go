@@ -193,7 +193,7 @@ func (c *call) readWhole(body []byte) reading {
 	m := c.Dialect.newMeter(c.bounded)
 	m.whole(body)
 	read := m.reading()
-	read.turnedAway = c.Dialect.turnsAway(body)
+	read.turnedAway = c.Dialect.turnsAway(failureIn(body))
 	return read
 }
 

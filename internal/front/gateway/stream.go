@@ -72,12 +72,15 @@ func (c *call) relayStream(a *agent, response *http.Response, giveUp func()) err
 	stopKeepAlive := sync.OnceFunc(a.keepAlive())
 	defer stopKeepAlive() // Even after a panic, nothing may write once the handler has returned.
 	var lastEvent []byte
-	wasTurnedAway := false
+	var failed *failure // the first that was no refusal, or else the last
 	for lastEvent == nil && events.Scan() {
 		s.events++
 		data := dataOf(events.Bytes())
-		s.turnedAway = c.Dialect.turnsAway(data)
-		wasTurnedAway = wasTurnedAway || s.turnedAway
+		f := failureIn(data)
+		s.turnedAway = c.Dialect.turnsAway(f)
+		if f != nil && (failed == nil || c.Dialect.turnsAway(failed)) {
+			failed = f
+		}
 		switch m.event(data) {
 		case pass:
 			s.queued = append(s.queued, c.inAnswer(events.Bytes(), data)...)
@@ -87,12 +90,12 @@ func (c *call) relayStream(a *agent, response *http.Response, giveUp func()) err
 	}
 	stopKeepAlive()
 	read := m.reading()
-	read.turnedAway = wasTurnedAway
+	read.turnedAway = c.Dialect.turnsAway(failed)
 	c.thoughts.remember(c.model, read)
 	s.flush()
 	switch {
 	case lastEvent == nil && read.price(c.tokens()).name == unknown:
-		lastEvent = c.errorEvent(errBrokeOff)
+		lastEvent = c.errorEvent(errChargedInFull(failed))
 	case c.boughtNothing(read):
 		lastEvent = c.errorEvent(c.errOnlyReasoning())
 	}
@@ -101,6 +104,15 @@ func (c *call) relayStream(a *agent, response *http.Response, giveUp func()) err
 	s.silence.Reset(lastWords)
 	_, _ = io.CopyN(io.Discard, response.Body, maxErrorBody) // So that the connection can be used again.
 	return a.finish()
+}
+
+// errChargedInFull ends a stream that gave no usage. An SDK shows only this error, so it repeats the provider's, if there was one.
+func errChargedInFull(failed *failure) *problem.Error {
+	if failed == nil {
+		return errBrokeOff
+	}
+	return problem.New(problem.ProviderFailed, "the provider failed, and its model may have worked, so the call is charged in full: %s",
+		cmp.Or(failed.Message, failed.Type))
 }
 
 func (c *call) errorEvent(p *problem.Error) []byte {

@@ -1,0 +1,112 @@
+package gateway
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/go-json-experiment/json"
+
+	"quillmesh.dev/quillmesh/internal/check/silent"
+	"quillmesh.dev/quillmesh/internal/node/memory"
+)
+
+// Before any output, an error costs the same in a stream as with its status. After some, it costs the whole hold.
+func TestAnErrorCostsTheSameInAStreamAsWithItsStatus(t *testing.T) {
+	eventOf := map[*Dialect]string{
+		OpenAI:    `{"error":%s}`,
+		Responses: `{"type":"response.failed","response":{"status":"failed","output":[],"usage":null,"error":%s}}`,
+		Anthropic: `{"type":"error","error":%s}`,
+	}
+	atDesk(t, func(t *testing.T, d *desk) {
+		for _, c := range []struct {
+			status int
+			fields string
+			isFree bool
+		}{
+			{400, `"type":"invalid_request_error"`, true},
+			{400, `"code":"invalid_prompt"`, true},
+			{400, `"code":"a_code_of_next_year"`, true},
+			{500, `"type":"api_error"`, true},
+			{500, `"type":"server_error","code":null`, true},
+			{400, `"type":"invalid_request_error","code":"tool_use_failed"`, false},
+			{408, `"code":408`, false},
+			{502, `"code":502`, false},
+			{504, `"type":"timeout_error"`, false},
+		} {
+			failure := `{"message":"The provider's words",` + c.fields + `}`
+			for dialect, form := range eventOf {
+				try := func(status int, answer string, isFree bool) (told string) {
+					d.status, d.answer = status, answer
+					told = d.call(dialect, `{"model":"m"}`).Body.String()
+					if isFree && d.charged != 0 || !isFree && d.charged != d.held {
+						t.Errorf("%d %s: charged %d of %d", status, answer, d.charged, d.held)
+					}
+					return told
+				}
+				try(c.status, `{"error":`+failure+`}`, c.isFree)
+
+				p, event := phrasesOf[dialect], fmt.Sprintf(form, failure)
+				for answer, isFree := range map[string]bool{
+					events(event): c.isFree, events(p.opening, event): c.isFree,
+					events(p.opening, p.reasoning, event): false, events(p.opening, p.words, event): false,
+				} {
+					told := try(200, answer, isFree)
+					last := told[strings.LastIndex(told, "data: "):]
+					if !strings.HasPrefix(told, answer) || isFree && told != answer || !strings.Contains(last, "The provider's words") {
+						t.Errorf("of %s the agent is told %s", answer, told)
+					}
+				}
+			}
+		}
+	})
+}
+
+func TestNoCallAsksTheProviderToStoreIt(t *testing.T) {
+	for _, server := range []string{"OpenAI", "a router to OpenAI", "one that knows no store"} {
+		synctest.Test(t, func(t *testing.T) {
+			model := silent.Start(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				var request map[string]any
+				body, _ := io.ReadAll(r.Body)
+				if err := json.Unmarshal(body, &request); err != nil {
+					t.Errorf("%s: %v", body, err)
+				}
+				store, isGiven := request["store"]
+				counts, knowsStore := strings.HasSuffix(r.URL.Path, "tokens"), server != "one that knows no store"
+				switch {
+				case store == true, !isGiven && knowsStore && !counts: // An account's settings may have it stored.
+					t.Errorf("%s is sent %s", server, body)
+				case isGiven && !knowsStore:
+					http.Error(w, `{"error":{"message":"Unknown field: store"}}`, http.StatusUnprocessableEntity)
+				case request["metadata"] != nil && strings.HasSuffix(r.URL.Path, "completions"):
+					http.Error(w, `{"error":{"message":"metadata needs store"}}`, http.StatusBadRequest)
+				default:
+					io.WriteString(w, `{"id":"answered"}`)
+				}
+			}))
+			provider, _ := NewProvider(silent.URL, "key")
+			provider.thirdParty, provider.onLoopback = false, server != "OpenAI"
+			d := &desk{}
+			d.Gateway = New(t.Context(), "east/e1", d, memory.NewPool(8<<20), Providers{"openai": provider})
+			model.Attach(d.transport)
+
+			dialects := []*Dialect{OpenAI, Responses, ResponsesCount}
+			if server == "one that knows no store" {
+				dialects = dialects[:1]
+			}
+			for _, dialect := range dialects {
+				for _, fields := range []string{``, `,"store":true`, `,"store":false`, `,"store":null`, `,"store":true,"metadata":{"a":"b"}`} {
+					if w := d.call(dialect, `{"model":"m"`+fields+`}`); !strings.Contains(w.Body.String(), "answered") {
+						t.Errorf("%s, %s with %s: %d %s", server, dialect.path, fields, w.Code, w.Body)
+					}
+				}
+			}
+			if w := d.call(OpenAI, `{"model":"m","metadata":{"a":"b"}}`); w.Code/100 != 4 {
+				t.Errorf("%s: its refusal of metadata comes as %d %s", server, w.Code, w.Body)
+			}
+		})
+	}
+}
