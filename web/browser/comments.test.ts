@@ -129,3 +129,13 @@ test("a comment's card follows its words when an undo or a restore brings them b
     await card("Who pays?").waitFor();
   }
 });
+
+test("a colleague's comment can be made internal, and not shared again", async (t) => {
+  const { bo, id, card, wantListed } = await commented(t, "withdrawn");
+  await bo.amend({ id, revision: 0 }, { external: true });
+  await card("Who pays?").getByText("The other side sees this").click();
+  assert.deepEqual(await card("Who pays?").locator(".own button").allTextContents(), ["Make internal"]);
+  await card("Who pays?").locator("button:text-is('Make internal')").click();
+  await wantListed("Who pays?", "Where to?");
+  await card("Who pays?").locator(".own").waitFor({ state: "detached" });
+});

@@ -8,13 +8,14 @@ import (
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
-// A remark's author may reword it, share it, make it internal or delete it. Each such amendment is a pin that is never removed,
+// A remark can be reworded, shared, made internal or deleted. Each such amendment is a pin that is never removed,
 // and the remark as it is listed depends only on the set of them. So sites agree, in whatever order and however often each arrives:
 //
 //   - A deletion is for ever.
 //   - The words are those of the highest revision that has any. Between rivals, the key decides.
 //   - The remark is external only if whoever shared it had seen every amendment that left it internal.
 //     Rewording an internal remark is one of those, so a rival can never share words that its sender had not read.
+//   - An agent's remark is never external. Release 0.3 let an agent share one, which no person need have read.
 
 // Amendment is what an author asks for.
 type Amendment struct {
@@ -66,6 +67,7 @@ func (all amendments) isDeleted() bool {
 
 // applyTo is given a remark as it was first written.
 func (all amendments) applyTo(m Remark) Remark {
+	m.External = m.External && !m.Author.Agent
 	if len(all) == 0 {
 		return m
 	}
@@ -74,7 +76,7 @@ func (all amendments) applyTo(m Remark) Remark {
 	slices.SortFunc(all, func(a, b recorded) int { return cmp.Or(a.revision-b.revision, cmp.Compare(a.key, b.key)) })
 	for _, a := range all {
 		m.Text = cmp.Or(a.text, m.Text)
-		m.External = m.External || a.effect == shares && a.internalSeen >= internal
+		m.External = m.External || a.effect == shares && a.internalSeen >= internal && !m.Author.Agent
 	}
 	m.Revision = all.count(func(recorded) bool { return true })
 	m.InDoubt = m.IsFromFile() && slices.ContainsFunc(all, func(a recorded) bool { return a.key == heldKey })
@@ -85,6 +87,8 @@ func (all amendments) applyTo(m Remark) Remark {
 type Amendable struct {
 	Remark
 	Deleted bool // it, or the comment that it replies to
+	// Withdrawn is true of one that came in a file as external, and that a person has made internal at some time.
+	Withdrawn bool
 
 	comment string
 	earlier amendments
@@ -99,6 +103,7 @@ func (t Text) Amendable(id string) (found Amendable, exists bool) {
 	}
 	all := t.amendments()
 	found.earlier = all[remarkID{found.comment, id}]
+	found.Withdrawn = found.IsFromFile() && found.External && len(found.earlier) > 0 && !found.Has(oursKey)
 	found.Remark = found.earlier.applyTo(found.Remark)
 	found.Deleted = found.earlier.isDeleted() || all.ofComment(found.comment).isDeleted()
 	return found, true

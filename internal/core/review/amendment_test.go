@@ -82,6 +82,20 @@ func TestAmendmentsGiveOneRemarkInAnyOrderAndInternalWins(t *testing.T) {
 	}
 }
 
+// Release 0.3 let an agent share its remark, as it wrote it or later.
+func TestAnAgentsRemarkIsInternalWhateverWasStored(t *testing.T) {
+	for seed := range uint64(200) {
+		first := Remark{ID: "bot:1", Author: text.Author{Name: "bot", Agent: true}, Text: "first", External: seed%2 == 0}
+		all := raceAtRandom(rand.New(rand.NewPCG(seed, 0)), first)
+		for count := range len(all) + 1 {
+			heard := []int{0, 1, 2, 3, 4, 5}[:count]
+			if outgoing := OutgoingComments(amendedBy(first, all, heard).Comments(Whole())); len(outgoing) > 0 {
+				t.Fatalf("seed %d: after %d amendments %q goes out", seed, count, outgoing[0].Text)
+			}
+		}
+	}
+}
+
 func TestARemarkOfAnEarlierFormatIsExternalOnlyIfItCameFromAFile(t *testing.T) {
 	for _, extra := range []string{"", "b0"} {
 		for follows := range 2 {

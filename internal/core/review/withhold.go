@@ -2,11 +2,14 @@ package review
 
 import "quillmesh.dev/quillmesh/internal/core/text"
 
+// oursKey is that of the amendment which says that an imported comment is our own.
+const oursKey = "ours"
+
 // WithholdImported gives the pins that make every comment internal which came in a file. Its replies then stay behind with it.
 func (t Text) WithholdImported() (pins []text.Pin) {
 	for _, c := range t.Comments(Whole()) {
 		if c.IsFromFile() && c.External {
-			pins = append(pins, Amendable{Remark: c.Remark, comment: c.ID}.Pin(Amendment{Key: "ours", External: new(false)}))
+			pins = append(pins, Amendable{Remark: c.Remark, comment: c.ID}.Pin(Amendment{Key: oursKey, External: new(false)}))
 		}
 	}
 	return pins

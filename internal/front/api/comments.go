@@ -15,7 +15,7 @@ type commentRequest struct {
 	From     *int   `json:"from,omitzero"`
 	To       *int   `json:"to,omitzero"`
 	ReplyTo  string `json:"reply_to,omitzero" jsonschema:"the ID of a comment"`
-	External bool   `json:"external,omitzero" jsonschema:"lets it go to the other side in a Word file"`
+	External bool   `json:"external,omitzero" jsonschema:"lets it go to the other side in a Word file; not for an agent"`
 	Author   string `json:"author,omitzero" jsonschema:"with security on, only the credential's name"`
 }
 
@@ -24,6 +24,8 @@ type commentAnswer struct {
 	Version   string `json:"version"`
 	Duplicate bool   `json:"duplicate"`
 }
+
+var errAgentShares = problem.New(problem.Forbidden, "only a person can let a comment go to the other side: leave external out")
 
 func (s *server) comment(c *call) error {
 	var request commentRequest
@@ -48,6 +50,8 @@ func (c *call) checkedComment(r commentRequest) (reviews.Comment, error) {
 		return comment, err
 	}
 	switch {
+	case r.External && author.Agent:
+		return comment, errAgentShares
 	case r.Text == "":
 		return comment, problem.New(problem.BadRequest, "a comment needs some text")
 	case r.ReplyTo != "":
@@ -61,7 +65,7 @@ func (c *call) checkedComment(r commentRequest) (reviews.Comment, error) {
 
 type amendRequest struct {
 	Text     *string `json:"text,omitzero"`
-	External *bool   `json:"external,omitzero"`
+	External *bool   `json:"external,omitzero" jsonschema:"true is for its author, if that is a person; any editor may send false"`
 	ID       string  `json:"id,omitzero" jsonschema:"of this change, so that a late retry cannot undo a later one; or the header Idempotency-Key"`
 	Revision *int    `json:"revision,omitzero" jsonschema:"as it was listed: the change is refused if there has been another since"`
 	Author   string  `json:"author,omitzero" jsonschema:"with security on, only the credential's name"`
@@ -105,6 +109,9 @@ func (s *server) amend(c *call, a reviews.Amendment, author string) (err error) 
 	}
 	if err != nil {
 		return err
+	}
+	if a.Author.Agent && a.External != nil && *a.External {
+		return errAgentShares
 	}
 	ack, err := reviews.AmendOp.Do(&c.req, a)
 	if err != nil {

@@ -24,7 +24,7 @@ type commentInput struct {
 	Text     string `json:"text"`
 	Base     string `json:"base,omitempty" jsonschema:"the version that from and to came from, or that a reply answers. Without it, a reply that repeats your earlier words in its thread is not added"`
 	ReplyTo  string `json:"reply_to,omitempty" jsonschema:"the ID of a comment"`
-	External bool   `json:"external,omitempty" jsonschema:"lets the other side of the negotiation read it. Set it only if you were asked to"`
+	External bool   `json:"external,omitempty" jsonschema:"lets the other side of the negotiation read it. Set it only if a person has told you to. An agent's own credential may not"`
 }
 
 type commentOutput struct {
@@ -49,10 +49,10 @@ func comment(ctx context.Context, c *client.Client, in commentInput) (out commen
 
 type amendInput struct {
 	Doc      string `json:"doc"`
-	ID       string `json:"id" jsonschema:"of your comment or reply"`
+	ID       string `json:"id" jsonschema:"of the comment or reply"`
 	Revision int    `json:"revision,omitempty" jsonschema:"as review lists it"`
 	Text     string `json:"text,omitempty"`
-	External *bool  `json:"external,omitempty" jsonschema:"whether the other side may read it"`
+	External *bool  `json:"external,omitempty" jsonschema:"whether the other side may read it. An agent's own credential may not set it to true"`
 	Delete   bool   `json:"delete,omitempty"`
 }
 

@@ -69,7 +69,7 @@ func (o *Ops) commentHere(ctx context.Context, c Comment) (ack docs.Ack, err err
 			return errManyReplies
 		}
 		edit.Pins = []text.Pin{review.ReplyPin(thread.Comment, remark)}
-		if c.External && !c.Author.Agent { // A person who answers them takes the comment for theirs.
+		if c.External { // A person who answers them takes the comment for theirs.
 			first, _ := review.FrozenTextOf(view.Text, view.At).Amendable(thread.Comment)
 			edit.Pins = append(edit.Pins, review.Release(thread.Comment, first.Remark)...)
 		}

@@ -97,6 +97,7 @@ export class Threads {
       h("div", { class: goesOut ? "audience external" : "audience" }, audience),
       rewording?.dom ?? h("p", {}, remark.text),
       isOwn && !rewording && this.ownButtons(boxes, remark),
+      !isOwn && !remark.from_file && this.actions.mayComment && this.othersButtons(boxes, remark),
       !!remark.in_doubt && this.actions.mayComment && h("div", { class: "row own" }, this.shareButton(remark)),
     );
   }
@@ -106,21 +107,31 @@ export class Threads {
     return action(remark.external ? "Make internal" : "Share", "Saving…", share);
   }
 
-  private ownButtons(boxes: Boxes, remark: Reply): HTMLElement {
-    const { mark } = boxes;
+  private deleteButton({ mark }: Boxes, remark: Reply): HTMLElement {
     const isComment = remark.id === mark.item.id;
-    const remove = async () => {
+    return action("Delete", "Saving…", async () => {
       const withReplies = isComment && !!mark.item.replies?.length;
       if (!confirm(`Delete this ${isComment ? "comment" : "reply"}${withReplies ? ", and all replies to it" : ""}?`)) return;
       await this.actions.decide({ ...subject(remark), method: "DELETE", typed: "to delete it" });
       if (isComment) this.actions.done(mark);
-    };
+    });
+  }
+
+  /** Any editor can keep a colleague's remark from the other side, and delete an agent's. */
+  private othersButtons(boxes: Boxes, remark: Reply): HTMLElement | false {
+    const buttons = [remark.external && this.shareButton(remark), !!remark.agent && this.deleteButton(boxes, remark)];
+    return buttons.some(Boolean) && h("div", { class: "row own" }, ...buttons);
+  }
+
+  private ownButtons(boxes: Boxes, remark: Reply): HTMLElement {
+    const { mark } = boxes;
+    const isComment = remark.id === mark.item.id;
     return h(
       "div",
       { class: "row own" },
       h("button", { onclick: () => this.reword(boxes, remark) }, "Edit"),
       (mark.item.external || isComment || remark.external) && this.shareButton(remark),
-      action("Delete", "Saving…", remove),
+      this.deleteButton(boxes, remark),
     );
   }
 
