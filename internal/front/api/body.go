@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json"
+	jsonv1 "github.com/go-json-experiment/json/v1"
 
 	"quillmesh.dev/quillmesh/internal/ops/heavy"
 	"quillmesh.dev/quillmesh/internal/problem"
@@ -179,8 +180,11 @@ func (s *server) decodeLarge(c *call, b *body, limit int, into any) error {
 	return unmarshal(b.bytes, into)
 }
 
+// nullIsAbsent keeps a default that the handler has put in a field, which null would otherwise make zero.
+var nullIsAbsent = jsonv1.MergeWithLegacySemantics(true)
+
 func unmarshal(bytes []byte, into any) error {
-	if err := json.Unmarshal(bytes, into); err != nil {
+	if err := json.Unmarshal(bytes, into, nullIsAbsent); err != nil {
 		return malformed(err)
 	}
 	if err := checkFieldCase(bytes, into); err != nil {

@@ -68,6 +68,10 @@ func parseFields(body []byte, withDoc bool) (edit batchedEdit, err error) {
 		case "compared":
 			edit.Compared = p.flag("compared")
 		case "patches":
+			if p.tokens.PeekKind() == 'n' {
+				p.value()
+				break
+			}
 			for p.open('[', "patches must be an array"); p.more(']'); {
 				patch, copied := p.patch()
 				if copied != nil && edit.copies == nil {

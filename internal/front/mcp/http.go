@@ -7,7 +7,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/modelcontextprotocol/go-sdk/jsonrpc"
@@ -51,23 +53,29 @@ func (h Handler) Serve(ctx context.Context, w http.ResponseWriter, r *http.Reque
 	if refusal != nil {
 		w.Header().Set("Content-Type", "application/json")
 		w.WriteHeader(http.StatusBadRequest)
-		json.NewEncoder(w).Encode(map[string]any{"jsonrpc": "2.0", "id": nil, "error": refusal})
+		writeError(w, nil, refusal)
 		return nil
 	}
 	r = r.Clone(r.Context())
 	r.Header.Set(addressHeader, r.RemoteAddr)
 	var answers []json.RawMessage
-	for _, message := range messages {
+	for i, message := range messages {
 		if isBatch && ctx.Err() != nil {
 			return problem.New(problem.Overloaded, "this batch took too long, and some of it has been done: send its messages one at a time")
 		}
-		request, answer := *r, response{header: w.Header(), status: http.StatusOK}
+		request, answer := *r, response{header: http.Header{}, status: http.StatusOK}
 		request.Body = io.NopCloser(bytes.NewReader(message))
 		h.library.ServeHTTP(&answer, &request)
 		if err := charge(answer.Len()); err != nil {
 			return err
 		}
-		if !isBatch || answer.status >= http.StatusBadRequest {
+		// What the library has against the request's headers, it finds at the first message, before anything has been done.
+		refusesRequest := answer.isPlainRefusal() && answer.codeOfRefusal() == 0 && i == 0
+		if answer.isPlainRefusal() && !refusesRequest {
+			answer = refusalOf(message, answer, isBatch)
+		}
+		if !isBatch || refusesRequest {
+			maps.Copy(w.Header(), answer.header)
 			w.WriteHeader(answer.status)
 			answer.WriteTo(w)
 			return nil
@@ -80,8 +88,45 @@ func (h Handler) Serve(ctx context.Context, w http.ResponseWriter, r *http.Reque
 		w.WriteHeader(http.StatusAccepted)
 		return nil
 	}
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Cache-Control", "no-store")
 	json.NewEncoder(w).Encode(answers)
 	return nil
+}
+
+func (w *response) isPlainRefusal() bool {
+	return w.status >= http.StatusBadRequest && w.header.Get("Content-Type") != "application/json"
+}
+
+// codeOfRefusal gives JSON-RPC's code for the words with which the library refuses one message, or 0 for any others.
+func (w *response) codeOfRefusal() int64 {
+	switch {
+	case bytes.HasPrefix(w.Bytes(), []byte("JSON RPC not handled")):
+		return jsonrpc.CodeMethodNotFound
+	case bytes.HasPrefix(w.Bytes(), []byte("invalid request")):
+		return jsonrpc.CodeInvalidRequest
+	}
+	return 0
+}
+
+// refusalOf turns a refusal in plain text into that message's own answer. A status of 4xx would speak for all of a batch.
+func refusalOf(message json.RawMessage, plain response, isInBatch bool) response {
+	var call struct{ ID json.RawMessage }
+	_ = json.Unmarshal(message, &call) // messagesOf has decoded it.
+	refusal := &jsonrpc.Error{Code: cmp.Or(plain.codeOfRefusal(), jsonrpc.CodeInvalidRequest), Message: strings.TrimSpace(plain.String())}
+	answer := response{header: http.Header{"Content-Type": {"application/json"}}, status: http.StatusOK}
+	if call.ID == nil {
+		if isInBatch || refusal.Code == jsonrpc.CodeMethodNotFound { // A notification has no answer, even if it is unknown.
+			return response{status: http.StatusAccepted}
+		}
+		answer.status = http.StatusBadRequest
+	}
+	writeError(&answer, call.ID, refusal)
+	return answer
+}
+
+func writeError(w io.Writer, id json.RawMessage, refusal *jsonrpc.Error) {
+	json.NewEncoder(w).Encode(map[string]any{"jsonrpc": "2.0", "id": id, "error": refusal})
 }
 
 // messagesOf refuses what is no JSON-RPC in that protocol's own terms, where the library would answer with plain text.

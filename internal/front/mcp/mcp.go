@@ -56,6 +56,7 @@ func newServer(connect func(*sdk.CallToolRequest) (*client.Client, error), patie
 		connect, patience, turns.NewPerCaller(listsAtOnce),
 	}
 	s.addTools()
+	s.AddReceivingMiddleware(takeNullForAbsent)
 	return s
 }
 
