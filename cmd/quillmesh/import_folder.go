@@ -3,8 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
-	"encoding/base32"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -12,11 +10,11 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
-	"unicode"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
@@ -120,9 +118,7 @@ func (f *folderImport) importFile(ctx context.Context, path string) error {
 		ctx, cancel = context.WithTimeout(ctx, f.timeout)
 		defer cancel()
 	}
-	doc, asked := nameOfImport(f.prefix, path, file), time.Now()
-	found, err := f.client.Describe(ctx, doc)
-	f.pace.note(time.Since(asked))
+	doc, found, err := f.find(ctx, path, file)
 	count := &f.earlier
 	if client.Code(err) == client.NoSuchDocument {
 		count, err = &f.imported, f.create(ctx, doc, file)
@@ -141,6 +137,19 @@ func (f *folderImport) importFile(ctx context.Context, path string) error {
 		f.refuse(path, err)
 	}
 	return nil
+}
+
+// find looks for a file's document under each name that a run may have given it. If there is none, it returns the name to give it now.
+func (f *folderImport) find(ctx context.Context, path string, file []byte) (doc string, found client.Summary, err error) {
+	for _, doc = range slices.Compact([]string{formerNameOfImport(f.prefix, path, file), nameOfImport(f.prefix, path, file)}) {
+		asked := time.Now()
+		found, err = f.client.Describe(ctx, doc)
+		f.pace.note(time.Since(asked))
+		if client.Code(err) != client.NoSuchDocument {
+			break
+		}
+	}
+	return doc, found, err
 }
 
 func (f *folderImport) create(ctx context.Context, doc string, file []byte) error {
@@ -166,26 +175,6 @@ func readWordFile(path string) ([]byte, error) {
 		return nil, fmt.Errorf("it has over %d MiB: split it", largestWordFile>>20)
 	}
 	return os.ReadFile(path)
-}
-
-var notInNames = regexp.MustCompile(`[^a-z0-9._]+`)
-
-// nameOfImport must never change, or a run that is resumed would import everything again.
-func nameOfImport(prefix, path string, file []byte) string {
-	const longestName, hashLength = 128, 12
-	path = filepath.ToSlash(path)
-	sum := sha256.Sum256(fmt.Appendf(nil, "%x %s", sha256.Sum256(file), path))
-	words := strings.ReplaceAll(strings.ToLower(strings.TrimSuffix(path, filepath.Ext(path))), "/", ".")
-	name := prefix + "." + notInNames.ReplaceAllString(words, "-")
-	name = strings.TrimRight(name[:min(len(name), longestName-hashLength-1)], "-")
-	return name + "-" + strings.ToLower(base32.StdEncoding.EncodeToString(sum[:])[:hashLength])
-}
-
-func titleOfImport(path string) string {
-	const longestTitle = 240
-	title := strings.TrimSuffix(filepath.Base(path), filepath.Ext(path))
-	title = strings.Join(strings.FieldsFunc(title, unicode.IsControl), " ")
-	return strings.ToValidUTF8(title[:min(len(title), longestTitle)], "")
 }
 
 // A pace makes an import give way. The question that is asked before each file goes where an edit does: through its shard's

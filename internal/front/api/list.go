@@ -27,7 +27,7 @@ var documentsParameters = append(slices.Clone(listParameters), parameter{"q", "s
 
 func (s *server) list(c *call) error {
 	q := c.query()
-	limit, after, words := q.pageSize(), q.Get("after"), strings.Fields(strings.ToLower(q.Get("q")))
+	limit, after, words := q.pageSize(), q.Get("after"), strings.Fields(folded(q.Get("q")))
 	if len(words) > 20 {
 		q.refuse("q may have up to 20 words")
 	}
