@@ -97,4 +97,4 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: This node's certificate expires within 30 days. Renew it with quillmesh init --renew.
+          summary: A certificate of this node expires within 30 days. Renew it with quillmesh init --renew, or replace the public one.

@@ -213,4 +213,4 @@ tests:
         exp_alerts:
           - exp_labels: {instance: troubled, severity: warning}
             exp_annotations:
-              summary: This node's certificate expires within 30 days. Renew it with quillmesh init --renew.
+              summary: A certificate of this node expires within 30 days. Renew it with quillmesh init --renew, or replace the public one.

@@ -225,6 +225,29 @@ func TestClientsSeeTheOperatorsCertificate(t *testing.T) {
 	}
 }
 
+func TestTheKeysExpireWithTheFirstCertificateThatTheNodeServes(t *testing.T) {
+	for _, soonest := range []string{"the operator's", "its intermediate", "the node's own"} {
+		synctest.Test(t, func(t *testing.T) {
+			dirs := map[string]string{}
+			for _, name := range []string{soonest, "the operator's", "its intermediate", "the node's own"} {
+				if dirs[name] == "" {
+					dirs[name] = t.TempDir()
+					must(0, must(NewAuthority()).Enrol(dirs[name], "a/1", "a.example"))
+					time.Sleep(24 * time.Hour)
+				}
+			}
+			want := must(LoadKeys(dirs[soonest], "a/1")).Expires
+			read := func(name, file string) []byte { return must(os.ReadFile(filepath.Join(dirs[name], file))) }
+			dir, chain := dirs["the node's own"], append(read("the operator's", nodeFile), read("its intermediate", nodeFile)...)
+			must(0, os.WriteFile(filepath.Join(dir, publicFile), chain, 0o600))
+			must(0, os.WriteFile(filepath.Join(dir, publicKeyFile), read("the operator's", nodeKeyFile), 0o600))
+			if got := must(LoadKeys(dir, "a/1")).Expires; !got.Equal(want) {
+				t.Errorf("%s ends at %v, and the keys at %v", soonest, want, got)
+			}
+		})
+	}
+}
+
 func FuzzVerify(f *testing.F) {
 	// Every process of the fuzzer must agree on the one genuine token, so it is made by hand.
 	a := &Authority{signingKey: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))}

@@ -21,7 +21,7 @@ type Keys struct {
 	Verifier *Verifier
 	// Dir is where they were read.
 	Dir string
-	// Expires is when the node needs a new certificate, because its own or its authority's ends.
+	// Expires is when the first certificate ends that the node relies on: its own, its authority's, or one in the operator's chain.
 	Expires time.Time
 }
 
@@ -53,7 +53,7 @@ func LoadKeys(dir, name string) (*Keys, error) {
 	if err != nil {
 		return nil, err
 	}
-	clients, err := forClients(dir, own)
+	clients, public, err := forClients(dir, own)
 	if err != nil {
 		return nil, err
 	}
@@ -68,19 +68,23 @@ func LoadKeys(dir, name string) (*Keys, error) {
 		Clients:  clients,
 		Verifier: NewVerifier(signer),
 		Dir:      dir,
-		Expires:  slices.MinFunc(chains[0], func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter,
+		Expires:  slices.MinFunc(slices.Concat(chains[0], public), func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter,
 	}, nil
 }
 
 // forClients prefers the operator's certificate, if there is one. The node's own still serves its other names,
 // and a client that trusts only the cluster's authority, which says so by offering that authority's name as a protocol.
-func forClients(dir string, own tls.Certificate) (*tls.Config, error) {
+// It also returns the operator's chain.
+func forClients(dir string, own tls.Certificate) (_ *tls.Config, chain []*x509.Certificate, err error) {
 	if _, err := os.Stat(filepath.Join(dir, publicFile)); os.IsNotExist(err) {
-		return &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{own}}, nil
+		return &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{own}}, nil, nil
 	}
 	public, err := readKeyPair(dir, publicFile, publicKeyFile)
+	if err == nil {
+		chain, err = x509.ParseCertificates(slices.Concat(public.Certificate...))
+	}
 	if err != nil {
-		return nil, fmt.Errorf("%s in %s: %w", publicFile, dir, err)
+		return nil, nil, fmt.Errorf("%s in %s: %w", publicFile, dir, err)
 	}
 	choose := func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
 		wanted := slices.Contains(hello.SupportedProtos, own.Leaf.Issuer.CommonName) || hello.SupportsCertificate(&public) != nil
@@ -89,7 +93,7 @@ func forClients(dir string, own tls.Certificate) (*tls.Config, error) {
 		}
 		return &public, nil
 	}
-	return &tls.Config{MinVersion: tls.VersionTLS13, GetCertificate: choose}, nil
+	return &tls.Config{MinVersion: tls.VersionTLS13, GetCertificate: choose}, chain, nil
 }
 
 // Trust is for a client of the cluster whose [CAFile] is in dir. It is used for no other server, so it also trusts the hosts that were added later.
