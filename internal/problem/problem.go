@@ -28,6 +28,8 @@ const (
 	Unsettled       Code = "unsettled"
 	NotAReply       Code = "not_a_reply"
 	Changed         Code = "changed"
+
+	PreconditionRequired Code = "precondition_required"
 )
 
 // Codes beyond the contract's.

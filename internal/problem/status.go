@@ -41,6 +41,8 @@ var statusOf = map[Code]int{
 	Recovering:       503,
 	SignOnDown:       503,
 	Overloaded:       503,
+
+	PreconditionRequired: 428,
 }
 
 // Codes yields them all.

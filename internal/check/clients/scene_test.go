@@ -12,6 +12,7 @@ import (
 	"strings"
 	"testing"
 
+	"quillmesh.dev/quillmesh/client"
 	"quillmesh.dev/quillmesh/internal/identity/auth"
 	"quillmesh.dev/quillmesh/internal/lab/labtest"
 )
@@ -71,6 +72,10 @@ func (s *scene) perform(requests ...string) {
 		if strings.Contains(request, "$listed") {
 			s.findListed()
 		}
+		if request == lift {
+			s.liftLegalHold()
+			continue
+		}
 		answer := s.ask(request)
 		if answer.Status/100 != 2 {
 			s.Fatalf("%s gets %v", request, answer)
@@ -80,6 +85,16 @@ func (s *scene) perform(requests ...string) {
 			s.writeTheirFile("$doc/turns/root:turn/docx")
 		}
 	}
+}
+
+// lift needs the hold's ETag, which the Go client reads for itself.
+const lift = "DELETE $doc/legal-hold"
+
+func (s *scene) liftLegalHold() {
+	c, err := client.New(client.Config{URLs: s.Nodes.URLs(), CA: s.CA, Credential: s.Admin})
+	s.must(err)
+	defer c.Close()
+	s.must(c.LiftLegalHold(s.Context(), s.fill("$name")))
 }
 
 func (s *scene) prepare(w write) {

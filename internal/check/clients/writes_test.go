@@ -74,7 +74,7 @@ var writes = map[string]write{
 
 	"setTitle":       {shownBy: "$doc/title?fresh=true", shownAs: "Lease", undoneBy: []string{`PUT $doc/title {"title":"Sale"}`}, makesVersion: true},
 	"setBudget":      {shownBy: budget, shownAs: `"limit":500`, undoneBy: []string{`PUT $doc/budget {"limit":100}`}},
-	"placeLegalHold": {shownBy: legalHold, shownAs: `"held":true`, undoneBy: []string{"DELETE $doc/legal-hold"}},
+	"placeLegalHold": {shownBy: legalHold, shownAs: `"held":true`, undoneBy: []string{lift}},
 	"liftLegalHold":  {after: []string{hold}, shownBy: legalHold, shownAs: `"held":false`, undoneBy: []string{hold}},
 	"setLimit":       {after: usualLimit, shownBy: "/v1/pool/limit?fresh=true", shownAs: "16000000", undoneBy: usualLimit},
 	"setRetention":   {after: usualRetention, shownBy: "/v1/admin/retention?fresh=true", shownAs: "86400000", undoneBy: usualRetention},

@@ -37,8 +37,17 @@ func erasureOf(doc string) setting {
 	return setting{"DELETE" + path, "", "DELETE" + path + "/legal-hold", "", "GET" + path + "/legal-hold", `"held":false`}
 }
 
+// change names the present version only where it must, which is to lift a legal hold.
+func change(t *testing.T, n *lab.Node, request, body string) answer {
+	if path, deletes := strings.CutPrefix(request, "DELETE "); deletes && strings.HasSuffix(path, "/legal-hold") {
+		etag := etagAt(t, n, path)
+		return sendFenced(n, request, body, etag, "after "+etag)
+	}
+	return retryFor(n, request, body, time.Minute)
+}
+
 func (s setting) change(t *testing.T, n *lab.Node) {
-	for _, a := range []answer{retryFor(n, s.first, s.firstBody, time.Minute), retryFor(n, s.second, s.secondBody, time.Minute)} {
+	for _, a := range []answer{change(t, n, s.first, s.firstBody), change(t, n, s.second, s.secondBody)} {
 		if a.status != 200 && a.Code != "legal_hold" {
 			t.Error(a.body)
 		}
@@ -61,7 +70,7 @@ func createHeld(t *testing.T, n *lab.Node, doc string) {
 
 // deliverFirstAttemptsLate makes both changes of each setting at one site. Then an earlier attempt at the first reaches another,
 // as over a link that had stalled. Its client's hang-up may follow it, and it may name the version that it was to replace.
-func deliverFirstAttemptsLate(t *testing.T, withHangUp, withVersion bool) {
+func deliverFirstAttemptsLate(t *testing.T, settings []setting, withHangUp, withVersion bool) {
 	_, v, k, _ := startFallible(t, lab.Config{Delays: &lab.Standard})
 	create(t, k, "d")
 	createHeld(t, k, "held")
@@ -92,7 +101,7 @@ func deliverFirstAttemptsLate(t *testing.T, withHangUp, withVersion bool) {
 
 func TestAnAttemptWhoseClientHasHungUpUndoesNoLaterChange(t *testing.T) {
 	t.Parallel()
-	deliverFirstAttemptsLate(t, true, false)
+	deliverFirstAttemptsLate(t, settings, true, false)
 }
 
 // setBudgetBesideStuckOnes gives up requests at one site that are logged after a round trip, and are still on their way when another is made elsewhere.
@@ -156,12 +165,17 @@ func TestABudgetIsNotSetAgainOverOneThatHadSeenIt(t *testing.T) {
 
 func TestAnAttemptThatNamesItsVersionUndoesNoLaterChange(t *testing.T) {
 	t.Parallel()
-	deliverFirstAttemptsLate(t, false, true)
+	deliverFirstAttemptsLate(t, settings, false, true)
 }
 
 func TestBugAnAttemptThatArrivesWithoutItsHangUpUndoesALaterChange(t *testing.T) {
 	known.Bug(t, "late-attempt-1", "undid a later change")
-	deliverFirstAttemptsLate(t, false, false)
+	deliverFirstAttemptsLate(t, settings, false, false)
+}
+
+func TestALiftThatArrivesLateUndoesNoLaterHold(t *testing.T) {
+	t.Parallel()
+	deliverFirstAttemptsLate(t, settings[:1], false, false)
 }
 
 func TestAnAttemptThatANeighbourHasGivenUpUndoesNoLaterChange(t *testing.T) {

@@ -69,6 +69,37 @@ func TestASettingHasOneVersionAndEachChangeOneAnswer(t *testing.T) {
 	}
 }
 
+func TestAnETagNamesItsVersionAsAProxyThatCompressesPassesItOn(t *testing.T) {
+	t.Parallel()
+	_, v, _, _ := startFallible(t, lab.Config{})
+	create(t, v, "d")
+	for path, body := range settingPaths {
+		for _, form := range []string{`W/"%s"`, `"%s-gzip"`} {
+			etag := fmt.Sprintf(form, strings.Trim(etagAt(t, v, path), `"`))
+			first, late := sendFenced(v, "PUT "+path, body, etag, "first"+form), sendFenced(v, "PUT "+path, body, etag, "late"+form)
+			if first.status != 200 || late.outcome() != "412 changed" {
+				t.Errorf("%s with %s gets %s, and then %s", path, etag, first.outcome(), late.outcome())
+			}
+		}
+	}
+}
+
+func TestALiftMustNameTheHold(t *testing.T) {
+	t.Parallel()
+	const hold = "/v1/docs/d/legal-hold"
+	_, v, k, _ := startFallible(t, lab.Config{})
+	createHeld(t, v, "d")
+	held := etagAt(t, k, hold)
+	for _, header := range []string{"Idempotency-Key: a", "If-Match: *"} {
+		if a := retryFor(k, "DELETE "+hold, "", time.Minute, header); a.outcome() != "428 precondition_required" {
+			t.Errorf("with only %s it gets %s", header, a.outcome())
+		}
+	}
+	if a := sendFenced(k, "DELETE "+hold, "", held, "a"); a.status != 200 || !strings.Contains(a.body, `"held":false`) {
+		t.Errorf("with the ETag it gets %s", a.body)
+	}
+}
+
 func TestOfRivalChangesOneIsAppliedByAnyTwoSites(t *testing.T) {
 	t.Parallel()
 	c, v, k, n := startFallible(t, lab.Config{})
@@ -137,8 +168,8 @@ func TestAChangeWithNoneOfItsFieldsIsRefused(t *testing.T) {
 			t.Errorf("%s gets %s", header, a.outcome())
 		}
 	}
-	if a := tryAsk(v, "PUT "+budget, `{"limit":9}`, "If-Match: W/"+etagAt(t, v, budget)); a.status != 412 || want(t, v, "GET "+budget, "", "200").Limit != 5 {
-		t.Errorf("a weak ETag gets %s", a.outcome())
+	if a := tryAsk(v, "PUT "+budget, `{"limit":9}`, `If-Match: W/"other"`); a.status != 412 || want(t, v, "GET "+budget, "", "200").Limit != 5 {
+		t.Errorf("another version's weak ETag gets %s", a.outcome())
 	}
 	want(t, v, "PUT "+budget, `{"limit":null,"agent_limit":3}`, "200")
 	if got := want(t, v, "GET "+budget, "", "200").body; !strings.HasPrefix(got, `{"agent_limit":3,`) {

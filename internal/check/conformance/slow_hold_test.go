@@ -41,7 +41,9 @@ func TestABudgetIsSetWhileASiteIsSlow(t *testing.T) {
 func TestALegalHoldIsPlacedWhileTheDecidingSiteIsSlow(t *testing.T) {
 	c, v, k, n := startFallible(t, lab.Config{})
 	d := plainDoc(t, v, "The fee is due.")
-	want(t, n, "DELETE "+d.path+"/legal-hold", "", "200") // That makes it the decider.
+	if a := change(t, n, "DELETE "+d.path+"/legal-hold", ""); a.status != 200 { // That makes it the decider.
+		t.Fatal(a.body)
+	}
 	slowDown(c, n, v, k)
 	if a := retryFor(v, "PUT "+d.path+"/legal-hold", "", time.Minute); a.status != 200 {
 		t.Errorf("the hold still gets %d %s", a.status, a.body)

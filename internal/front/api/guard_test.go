@@ -61,6 +61,14 @@ type endpoint struct{ pattern, query, body, may string }
 
 func (e endpoint) queryOf(name string) string { return strings.ReplaceAll(e.query, "$ID", name) }
 
+// preconditionOf gives the header without which a request is refused, if there is one.
+func (r *rig) preconditionOf(request, credential string) string {
+	if path, deletes := strings.CutPrefix(request, "DELETE "); deletes && strings.HasSuffix(path, "/legal-hold") {
+		return "If-Match: " + r.do("GET "+path, "", credential).Header.Get("ETag")
+	}
+	return ""
+}
+
 // needsProvider is true of the routes that succeed only with an identity provider. They are tested in a browser.
 func needsProvider(pattern string) bool { return strings.HasPrefix(pattern, "POST /v1/sign-in") }
 
@@ -92,7 +100,7 @@ var endpoints = []endpoint{
 	{"PUT /v1/docs/{doc}/title", "", `{"title":"Lease"}`, "em"},
 	{"GET /v1/docs/{doc}/comments", "", "", "ream"},
 	{"POST /v1/docs/{doc}/comments", "", `{"id":"$ID:5","base":"v1","from":0,"to":1,"text":"Why?"}`, "eam"},
-	{"PATCH /v1/docs/{doc}/comments/{id}", "", `{"external":true}`, "eam"},
+	{"PATCH /v1/docs/{doc}/comments/{id}", "", `{"text":"Why not?"}`, "eam"},
 	{"DELETE /v1/docs/{doc}/comments/{id}", "", "", "eam"},
 	{"POST /v1/docs/{doc}/comments/{id}/resolve", "", "", "eam"},
 	{"POST /v1/docs/{doc}/comments/{id}/reopen", "", "", "eam"},
@@ -215,7 +223,7 @@ func TestEveryEndpointAgainstEveryCredential(t *testing.T) {
 		}
 		try := func(who, header, name, cost string, refusal int) {
 			request, body := fill(e.pattern, e.body, name, cost)
-			a := r.do(request+e.queryOf(name), body, append(mcpHeaders, header)...)
+			a := r.do(request+e.queryOf(name), body, append(mcpHeaders, header, r.preconditionOf(request, r.admin))...)
 			if e.may == "*" {
 				refusal = 0
 			}

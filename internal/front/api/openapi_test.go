@@ -94,7 +94,7 @@ func TestOpenAPIDescribesWhatEachRouteTakesAndGives(t *testing.T) {
 			continue
 		}
 		request, body := fill(e.pattern, e.body, "a", "1")
-		a := r.do(request+e.query, body)
+		a := r.do(request+e.query, body, r.preconditionOf(request, ""))
 		response, listed := operation.Responses[fmt.Sprint(a.StatusCode)]
 		if !listed {
 			t.Errorf("%s: status %d is not described", e.pattern, a.StatusCode)

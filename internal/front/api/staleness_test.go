@@ -50,7 +50,7 @@ func TestNoRouteOfACutOffSitePassesOldFactsAsCurrent(t *testing.T) {
 	time.Sleep(3 * time.Second)
 
 	check := func(request, body string) {
-		a := far.do(request, strings.ReplaceAll(body, `"v1"`, `"`+first+`"`))
+		a := far.do(request, strings.ReplaceAll(body, `"v1"`, `"`+first+`"`), far.preconditionOf(request, ""))
 		marked := strings.Contains(a.body, `"stale":true`) || a.Header.Get(staleHeader) == "true"
 		failed := a.StatusCode >= 500 || request == "POST /v1/edits" && strings.Contains(a.body, `"status":503`)
 		if !failed && a.StatusCode != http.StatusBadRequest && !marked {

@@ -38,6 +38,9 @@ type Setting struct {
 var errOvertaken = problem.New(problem.Behind, "the document's legal hold changed while this request waited, so nothing was done: "+
 	"send it again, to any site, if you still want this")
 
+// A lift that names no version could have been delayed, and would then undo a later hold.
+var errLiftNamesNoHold = problem.New(problem.PreconditionRequired, "to lift a legal hold, say which: GET it, and send its ETag as If-Match")
+
 func shardOfSetting(doc string) mesh.Shard {
 	if doc == "" {
 		return service.ClusterShard
@@ -71,6 +74,9 @@ func (o *Ops) settingHere(ctx context.Context, q SettingQuery) (Setting, error) 
 
 // ChangeSetting returns once the change is as durable as an edit, and a budget binds every site. The limit never falls below what is spent or held.
 func (o *Ops) ChangeSetting(ctx context.Context, change SettingChange) (Setting, error) {
+	if change.Kind == setting.LegalHold && !change.Value.On() && len(change.IfMatch) == 0 {
+		return Setting{}, errLiftNamesNoHold
+	}
 	change.Nonce = rand.Uint64()
 	for bare := len(change.IfMatch) == 0; ; {
 		if bare {
@@ -79,9 +85,7 @@ func (o *Ops) ChangeSetting(ctx context.Context, change SettingChange) (Setting,
 			}
 		}
 		changed, err := onSetting(ctx, o.node, methodChangeSetting, change.Doc, change)
-		switch lifts := change.Kind == setting.LegalHold && !change.Value.On(); {
-		case problem.Has(err, problem.Changed) && bare && lifts:
-			return Setting{}, errOvertaken
+		switch {
 		case problem.Has(err, problem.Changed) && bare: // Its client is still there, or the next read will fail.
 		case changed.CheckUse: // The shards' last reports may count a hold that has been released.
 			used, err := o.tokens.FreshUse(ctx)
