@@ -2,8 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"net/url"
@@ -78,7 +76,7 @@ func (c *Client) RevokeAndDescribe(ctx context.Context, r Revocation) (revoked R
 
 // Backup writes a zip archive of every text, named version and ledger. After an error, discard what was written.
 func (c *Client) Backup(ctx context.Context, to io.Writer) error {
-	return c.download(ctx, "/v1/admin/backup", to)
+	return c.download(ctx, request{path: "/v1/admin/backup"}, copyZip(to))
 }
 
 // IsAdministrator reports whether the credential is an administrator's, or the cluster asks for none.
@@ -122,55 +120,17 @@ func restorePath(doc string) string { return "/v1/admin/restore/" + url.PathEsca
 // CopyDisk writes a copy of all that one site's disks hold: give the client only URLs of that site.
 // It waits until the site has a full copy. After an error, discard what was written.
 func (c *Client) CopyDisk(ctx context.Context, to io.Writer) error {
-	return c.download(ctx, "/v1/admin/disk", to)
-}
-
-func (c *Client) download(ctx context.Context, path string, to io.Writer) error {
-	return c.downloadWith(ctx, request{method: http.MethodGet, path: path}, to)
-}
-
-func (c *Client) downloadWith(ctx context.Context, r request, to io.Writer) error {
-	archive, err := c.openAnywhere(ctx, r)
-	if err != nil {
-		return err
-	}
-	defer archive.Close()
-	_, err = io.Copy(to, downloading{archive})
-	return err
-}
-
-func (c *Client) openAnywhere(ctx context.Context, r request) (answer *body, err error) {
-	err = c.retry(ctx, func(node string) (err error) {
-		answer, err = c.open(ctx, node, r)
-		return err
-	})
-	return answer, err
-}
-
-// ErrBrokenOff means that a download began and did not end. Discard what was written, and ask again.
-var ErrBrokenOff = errors.New("the download broke off")
-
-// downloading tells the node's failures from those of whatever it is copied to.
-type downloading struct{ from io.Reader }
-
-func (d downloading) Read(p []byte) (int, error) {
-	n, err := d.from.Read(p)
-	if err != nil && err != io.EOF {
-		err = fmt.Errorf("%w: %w", ErrBrokenOff, err)
-	}
-	return n, err
+	return c.download(ctx, request{path: "/v1/admin/disk"}, copyZstd(to))
 }
 
 // Audit writes the audit log of every site, one JSON record a line. The filter may have who, doc, action and since.
 // It reports whether the log may lack records, because the site is cut off or its disk was damaged.
 func (c *Client) Audit(ctx context.Context, filter url.Values, to io.Writer) (stale bool, err error) {
-	log, err := c.openAnywhere(ctx, request{method: http.MethodGet, path: "/v1/admin/audit", query: filter})
-	if err != nil {
-		return false, err
-	}
-	defer log.Close()
-	_, err = io.Copy(&withoutBlankLines{to: to}, downloading{log})
-	return log.stale, err
+	err = c.download(ctx, request{path: "/v1/admin/audit", query: withEndMark(filter)}, func(log *body) error {
+		stale = log.stale
+		return copyLines(&withoutBlankLines{to: to}, log)
+	})
+	return stale, err
 }
 
 // withoutBlankLines drops what a node sends only to show that it is still searching.

@@ -16,6 +16,7 @@ type body struct {
 	stream   io.ReadCloser
 	stale    bool // as the answer's header says
 	etag     ETag
+	endMark  string // the last line of a whole answer, if the header gives one
 }
 
 // newBody starts the wait for an answer, which cannot begin while the request is still being sent.

@@ -39,16 +39,11 @@ func (c *Client) Pool(ctx context.Context, day string) (p Pool, err error) {
 // Charges returns a day's whole ledger, or today's if day is "", with every charge acknowledged anywhere so far.
 func (c *Client) Charges(ctx context.Context, day string) (charges []Charge, err error) {
 	r := request{method: http.MethodGet, path: "/v1/pool/charges", query: setIfAny(fresh(), "day", day)}
-	err = c.retry(ctx, func(node string) error {
-		response, err := c.open(ctx, node, r)
-		if err != nil {
-			return err
-		}
-		defer response.Close()
-		charges, err = readCharges(response)
-		return err
-	})
-	return charges, err
+	ledger, err := c.lines(ctx, r)
+	if err != nil {
+		return nil, err
+	}
+	return readCharges(ledger)
 }
 
 // OpenHold is a reservation that has been neither settled nor released.

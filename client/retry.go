@@ -171,7 +171,9 @@ func (c *Client) open(ctx context.Context, node string, r request) (*body, error
 		return nil, err
 	}
 	b.stream, b.stale = response.Body, response.Header.Get("Quillmesh-Stale") == "true"
-	b.etag = ETag(response.Header.Get("ETag"))
+	// A proxy that compresses marks an ETag as weak. A node of release 0.3 takes it back only without that mark.
+	b.etag = ETag(strings.TrimPrefix(response.Header.Get("ETag"), "W/"))
+	b.endMark = response.Header.Get("Quillmesh-End-Mark")
 	if response.StatusCode >= 300 {
 		defer b.Close()
 		return nil, fmt.Errorf("%s: %w", node, readError(response))

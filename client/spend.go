@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"io"
 	"maps"
 	"net/http"
 	"net/url"
@@ -100,14 +99,9 @@ func (c *Client) Spend(ctx context.Context, q SpendQuery) (rows []SpendRow, err 
 
 // SpendCSV returns the same rows as a CSV file.
 func (c *Client) SpendCSV(ctx context.Context, q SpendQuery) (file []byte, err error) {
-	err = c.retry(ctx, func(node string) error {
-		response, err := c.open(ctx, node, q.request(url.Values{"format": {"csv"}}))
-		if err != nil {
-			return err
-		}
-		defer response.Close()
-		file, err = io.ReadAll(response)
-		return err
-	})
-	return file, err
+	rows, err := c.lines(ctx, q.request(url.Values{"format": {"csv"}}))
+	if err != nil {
+		return nil, err
+	}
+	return rows.Bytes(), nil
 }

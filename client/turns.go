@@ -61,7 +61,7 @@ func (c *Client) Send(ctx context.Context, doc string, s Sending) (turn Turn, er
 
 // TurnFile writes the .docx of a turn. After an error, discard what was written.
 func (c *Client) TurnFile(ctx context.Context, doc, turn string, to io.Writer) error {
-	return c.download(ctx, turnPath(doc, turn)+"/docx", to)
+	return c.download(ctx, request{path: turnPath(doc, turn) + "/docx"}, copyFile(to))
 }
 
 // Turns lists all that have been acknowledged, oldest first.

@@ -52,7 +52,7 @@ func (c *Client) ExportWordWith(ctx context.Context, doc string, options WordOpt
 			query.Set(name, "true")
 		}
 	}
-	return c.downloadWith(ctx, request{method: http.MethodGet, path: docPath(doc) + "/docx", query: query}, to)
+	return c.download(ctx, request{path: docPath(doc) + "/docx", query: query}, copyFile(to))
 }
 
 // Layout says which cells hold some paragraphs. docs/structure.md describes the whole answer.

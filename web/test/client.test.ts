@@ -8,7 +8,7 @@ import { setImmediate } from "node:timers/promises";
 import { Client, GivenUp, isRefusal, Uncertain } from "../src/client";
 import { Link } from "../src/client/link";
 
-type Reply = [status: number, body: object | string] | "hang up";
+type Reply = [status: number, body: object | string, headers?: Record<string, string>] | "hang up";
 
 /** A node that gives these replies in turn, and records what it was asked. */
 async function node(t: TestContext, ...replies: Reply[]) {
@@ -17,7 +17,10 @@ async function node(t: TestContext, ...replies: Reply[]) {
     asked.push(`${request.url} ${await text(request)}`.trim());
     const reply = replies.shift()!;
     if (reply === "hang up") response.destroy();
-    else response.writeHead(reply[0], { Connection: "close" }).end(typeof reply[1] === "string" ? reply[1] : JSON.stringify(reply[1]));
+    else {
+      const [status, body, headers] = reply;
+      response.writeHead(status, { Connection: "close", ...headers }).end(typeof body === "string" ? body : JSON.stringify(body));
+    }
   });
   await once(server.listen(0, "127.0.0.1"), "listening");
   t.after(() => server.close());
@@ -299,4 +302,20 @@ test("a file is fetched elsewhere if its node has frozen, and its signal ends th
   await assert.rejects(new Client({ urls }).exportWord("d", {}, AbortSignal.timeout(50)), { name: "TimeoutError" });
   assert.ok(Date.now() - began < 5000);
   assert.equal(await (await new Client({ urls }).exportWord("d", {}, AbortSignal.timeout(30_000))).text(), "the file");
+});
+
+test("lines that lack the end mark which their node announced are an error", async (t) => {
+  const marked = { "Quillmesh-End-Mark": "END" };
+  const { url, asked } = await node(t, [200, "a\nb\nEND\n", marked], [200, "a\n", marked], [200, "", marked], [200, "a\nb\n"]);
+  const { link } = new Client({ urls: [url] });
+  assert.equal(await link.lines("/v1/pool/charges"), "a\nb\n");
+  await assert.rejects(link.lines("/v1/pool/charges"), /broke off/);
+  await assert.rejects(link.lines("/v1/pool/charges"), /broke off/);
+  assert.equal(await link.lines("/v1/pool/charges"), "a\nb\n", "a node of release 0.3 announces none");
+  assert.equal(asked[0], "/v1/pool/charges?end_mark=true");
+});
+
+test("an ETag that a proxy has marked as weak is kept without that mark", async (t) => {
+  const { url } = await node(t, [200, { title: "Lease" }, { ETag: 'W/"x1"' }]);
+  assert.equal((await new Client({ urls: [url] }).describe("d")).etag, '"x1"');
 });

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"time"
@@ -186,6 +187,7 @@ var auditParameters = []parameter{
 	{"who", "string", "only this name's"},
 	{"doc", "string", "only about this document"},
 	{"action", "string", "only this action"},
+	endMarkParameter,
 }
 
 func (s *server) awaitAudit(c *call) error {
@@ -223,35 +225,30 @@ func (s *server) readAudit(c *call) error {
 		return err
 	}
 	wanted := func(key, value string) bool { return !q.Has(key) || q.Get(key) == value }
-	c.w.Header().Set("Content-Type", string(ledgerMedia))
-	c.w.Header().Set("Cache-Control", "no-store")
-	out := bufio.NewWriterSize(&patientWriter{w: c.w}, textPiece)
-	for len(lines) > 0 && limit > 0 && !c.lapsed() && c.r.Context().Err() == nil {
-		for _, line := range lines {
-			if limit > 0 && (!q.Has("who") || strings.EqualFold(q.Get("who"), line.Who)) && wanted("doc", line.Doc) && wanted("action", line.Action) {
-				limit--
-				json.MarshalWrite(out, line)
-				out.WriteByte('\n')
+	return c.download("the audit log", string(ledgerMedia), func(to io.Writer) error {
+		out := bufio.NewWriterSize(to, textPiece)
+		for len(lines) > 0 && limit > 0 && !c.lapsed() && c.r.Context().Err() == nil {
+			for _, line := range lines {
+				if limit > 0 && (!q.Has("who") || strings.EqualFold(q.Get("who"), line.Who)) && wanted("doc", line.Doc) && wanted("action", line.Action) {
+					limit--
+					json.MarshalWrite(out, line)
+					out.WriteByte('\n')
+				}
+			}
+			if lines, err = s.audit.Lines(lines[len(lines)-1].Next, usualPage); err != nil {
+				return err
+			}
+			if len(lines) > 0 && limit > 0 && time.Since(heard) > longestSilence {
+				if out.Buffered() == 0 {
+					out.WriteByte('\n')
+				}
+				out.Flush()
+				_ = c.flush()
+				heard = time.Now()
 			}
 		}
-		lines, err = s.audit.Lines(lines[len(lines)-1].Next, usualPage)
-		if err != nil {
-			breakOff("the audit log", err)
-		}
-		if len(lines) > 0 && limit > 0 && time.Since(heard) > longestSilence {
-			if out.Buffered() == 0 {
-				out.WriteByte('\n')
-			}
-			out.Flush()
-			_ = http.NewResponseController(c.w).Flush()
-			heard = time.Now()
-		}
-	}
-	if c.lapsed() {
-		breakOff("the audit log", errors.New("its reader has lost the right to it"))
-	}
-	out.Flush() // It fails only if the client has gone.
-	return nil
+		return cmp.Or(c.lapse(), out.Flush())
+	})
 }
 
 type credentialsAnswer struct {

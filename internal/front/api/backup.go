@@ -4,7 +4,6 @@ import (
 	"archive/zip"
 	"cmp"
 	"io"
-	"net/http"
 	"slices"
 	"time"
 
@@ -42,15 +41,13 @@ func (s *server) backup(c *call) error {
 	if err != nil {
 		return err
 	}
-	c.beginFile("application/zip")
-	if http.NewResponseController(c.w).Flush() != nil {
-		return nil
-	}
-	b := &backupWriter{s, c, zip.NewWriter(&patientWriter{w: c.w}), manifest{s.node.Site(), c.freshAfter.UTC(), pool.Limit, map[string]string{}}}
-	if err := b.write(pool.Day); err != nil {
-		breakOff("a backup", err)
-	}
-	return nil
+	return c.download("a backup", "application/zip", func(to io.Writer) error {
+		if err := c.flush(); err != nil {
+			return err
+		}
+		b := &backupWriter{s, c, zip.NewWriter(to), manifest{s.node.Site(), c.freshAfter.UTC(), pool.Limit, map[string]string{}}}
+		return b.write(pool.Day)
+	})
 }
 
 // copyDisk gives this site's part of a full backup.
@@ -58,13 +55,10 @@ func (s *server) copyDisk(c *call) error {
 	if err := c.chargeAnswer(copyBytes); err != nil {
 		return err
 	}
-	c.beginFile("application/zstd")
-	w := &patientWriter{w: c.w}
-	_, err := admin.CopyDiskOp.Do(&c.req, w)
-	if err != nil && !w.extended.IsZero() {
-		breakOff("a copy of the disk", err)
-	}
-	return err
+	return c.download("a copy of the disk", "application/zstd", func(to io.Writer) error {
+		_, err := admin.CopyDiskOp.Do(&c.req, to)
+		return err
+	})
 }
 
 type backupWriter struct {
@@ -147,7 +141,7 @@ func (b *backupWriter) addLedgers(today time.Time) error {
 			return err
 		}
 		if silent {
-			if err := cmp.Or(b.archive.Flush(), http.NewResponseController(b.call.w).Flush()); err != nil {
+			if err := cmp.Or(b.archive.Flush(), b.call.flush()); err != nil {
 				return err
 			}
 			heard = time.Now()

@@ -42,7 +42,7 @@ func (s *server) admitBrowser(w http.ResponseWriter, r *http.Request) bool {
 		w.WriteHeader(http.StatusNoContent)
 	default:
 		h.Set("Access-Control-Allow-Origin", origin)
-		h.Set("Access-Control-Expose-Headers", "Retry-After, ETag, "+staleHeader)
+		h.Set("Access-Control-Expose-Headers", "Retry-After, ETag, "+staleHeader+", "+endMarkHeader)
 		return true
 	}
 	return false

@@ -67,7 +67,7 @@ type chargeAnswer struct {
 	Model  string `json:"model,omitzero"`
 }
 
-var ledgerParameters = append(slices.Clone(dayParameters), freshParameter)
+var ledgerParameters = append(slices.Clone(dayParameters), freshParameter, endMarkParameter)
 
 func (s *server) charges(c *call) error { return c.streamLedger(false) }
 
@@ -81,12 +81,9 @@ func (c *call) streamLedger(overruns bool) error {
 	if err := c.chargeAnswer(tokens.LedgerRowsHeld * rowBytes); err != nil {
 		return err
 	}
-	c.beginFile(string(ledgerMedia))
-	out := &patientWriter{w: c.w}
-	if err = c.writeLedger(tokens.LedgerQuery{At: day, Overruns: overruns, BeginBy: c.req.FirstDue()}, out); err != nil && !out.extended.IsZero() {
-		breakOff("the ledger", err)
-	}
-	return err
+	return c.download("the ledger", string(ledgerMedia), func(to io.Writer) error {
+		return c.writeLedger(tokens.LedgerQuery{At: day, Overruns: overruns, BeginBy: c.req.FirstDue()}, to)
+	})
 }
 
 // writeLedger writes a chargeAnswer a line.

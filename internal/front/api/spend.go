@@ -3,7 +3,7 @@ package api
 import (
 	"cmp"
 	"encoding/csv"
-	"net/http"
+	"io"
 	"slices"
 	"time"
 
@@ -30,6 +30,7 @@ var spendParameters = slices.Concat(dayParameters, listParameters, []parameter{
 	{"agent", "string", "only this agent's charges"},
 	{"model", "string", "only this model's charges"},
 	{"format", "string", "csv gives every row as text/csv, and no pages"},
+	endMarkParameter,
 	freshParameter,
 })
 
@@ -89,24 +90,25 @@ func (c *call) writeSpendCSV(query tokens.SpendQuery) error {
 	if err != nil {
 		return err
 	}
-	c.beginFile("text/csv; charset=utf-8")
 	c.req.Streaming = true // Each further page has its own time.
-	out := csv.NewWriter(&patientWriter{w: c.w})
-	out.Write(spend.Columns)
-	for {
-		for _, row := range page.Rows {
-			out.Write(row.Cells())
+	return c.download("the spend", "text/csv; charset=utf-8", func(to io.Writer) error {
+		out := csv.NewWriter(to)
+		out.Write(spend.Columns)
+		for {
+			for _, row := range page.Rows {
+				out.Write(row.Cells())
+			}
+			out.Flush()
+			if page.Next == "" || out.Error() != nil {
+				return out.Error()
+			}
+			_ = c.flush()
+			query.After, query.Within = page.Next, answerWithin/2
+			if page, err = tokens.SpendOp.Do(&c.req, query); err != nil {
+				return err
+			}
 		}
-		out.Flush()
-		if page.Next == "" || out.Error() != nil { // A failed write means that the client has gone.
-			return nil
-		}
-		_ = http.NewResponseController(c.w).Flush()
-		query.After, query.Within = page.Next, answerWithin/2
-		if page, err = tokens.SpendOp.Do(&c.req, query); err != nil {
-			breakOff("the spend", err)
-		}
-	}
+	})
 }
 
 type budgetLimits struct {

@@ -18,6 +18,8 @@ export interface Call {
   headers?: Record<string, string>;
   /** Is given the answer's ETag, if it has one. */
   onETag?: (etag: string) => void;
+  /** Is given the line that ends a whole answer, if its header names one. */
+  onEndMark?: (mark: string) => void;
 }
 
 /** A node answers every request within 5 seconds. */
@@ -78,6 +80,18 @@ export class Link {
     let text = "";
     for await (const part of this.stream(path, call)) text += part;
     return text === "" ? (undefined as T) : JSON.parse(text);
+  }
+
+  /**
+   * Gives a whole answer of lines, such as the ledger, the audit log or a CSV file. Behind a proxy, one that was cut short can
+   * look like one that ended, so it asks for an end mark, and takes that off. A node of release 0.3 announces none.
+   */
+  async lines(path: string, call: Call = {}): Promise<string> {
+    let [text, end] = ["", ""];
+    const marked: Call = { ...call, query: { ...call.query, end_mark: true }, onEndMark: (mark) => (end = `${mark}\n`) };
+    for await (const part of this.stream(path, marked)) text += part;
+    if (!text.endsWith(end)) throw new Error(`The download from ${this.node.url} broke off. Try again.`);
+    return text.slice(0, text.length - end.length);
   }
 
   /** Yields the answer as it arrives. Patience runs out only on silence, so a slow line can still fetch 3 MB. */
@@ -142,7 +156,10 @@ export class Link {
     });
     if (!response.ok) throw await toProblem(response);
     if (response.headers.get("Quillmesh-Stale") === "true") own(() => call.onStale?.());
-    const etag = response.headers.get("ETag");
+    const endMark = response.headers.get("Quillmesh-End-Mark");
+    if (endMark) call.onEndMark?.(endMark);
+    // A proxy that compresses marks an ETag as weak. A node of release 0.3 takes it back only without that mark.
+    const etag = response.headers.get("ETag")?.replace(/^W\//, "");
     if (etag) own(() => call.onETag?.(etag));
     return response;
   }

@@ -183,8 +183,7 @@ function audit(client: Client): HTMLElement {
 
   async function loadMore(): Promise<void> {
     const query = { who: who.value || undefined, doc: doc.value || undefined, since: `${since.value}T00:00:00Z`, after, limit: auditPage };
-    let text = "";
-    for await (const part of client.link.stream("/v1/admin/audit", { query, patienceMs: 60_000, onStale: stale.renew() })) text += part;
+    const text = await client.link.lines("/v1/admin/audit", { query, patienceMs: 60_000, onStale: stale.renew() });
     const lines = text.split("\n").flatMap((line): AuditLine[] => (line === "" ? [] : [JSON.parse(line)]));
     body.append(...lines.map((l) => row(when(l.time), l.who, l.action, l.doc, l.site, l.count ? `${l.count} more like this` : l.detail)));
     after = lines.at(-1)?.next;

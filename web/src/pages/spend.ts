@@ -61,10 +61,12 @@ export async function showSpend({ client, me }: Visit): Promise<void> {
   const summary = doc ? describeBudget(await client.call<Budget>(`${base}/budget`)) : describePool(await client.call(base));
 
   async function download(): Promise<void> {
-    const headers = client.credential ? { Authorization: `Bearer ${client.credential}` } : undefined;
-    const response = await fetch(`${base}/spend?format=csv&days=${encodeURIComponent(days)}`, { headers });
-    if (!response.ok) return alert((await response.json()).detail);
-    h("a", { href: URL.createObjectURL(await response.blob()), download: `${doc || "all"}-spend.csv` }).click();
+    try {
+      const rows = await client.link.lines(`${base}/spend`, { query: { format: "csv", days } });
+      h("a", { href: URL.createObjectURL(new Blob([rows], { type: "text/csv" })), download: `${doc || "all"}-spend.csv` }).click();
+    } catch (error) {
+      alert((error as Error).message);
+    }
   }
 
   const documents = [...new Set([...(seesAll ? [""] : []), ...names, doc])].map((name) => [name, titleOf(name) || "All documents"]);
