@@ -24,8 +24,8 @@ type AmendAnswer struct {
 }
 
 type AmendRequest struct {
-	Author   string  `json:"author,omitzero"` // with security on, only the credential's name
-	External *bool   `json:"external,omitzero"`
+	Author   string  `json:"author,omitzero"`   // with security on, only the credential's name
+	External *bool   `json:"external,omitzero"` // true is for its author, if that is a person; any editor may send false
 	ID       string  `json:"id,omitzero"`       // of this change, so that a late retry cannot undo a later one; or the header Idempotency-Key
 	Revision *int    `json:"revision,omitzero"` // as it was listed: the change is refused if there has been another since
 	Text     *string `json:"text,omitzero"`
@@ -182,7 +182,7 @@ type CommentAnswer struct {
 type CommentRequest struct {
 	Author   string `json:"author,omitzero"`   // with security on, only the credential's name
 	Base     string `json:"base,omitzero"`     // the version that from and to refer to; not for a reply
-	External bool   `json:"external,omitzero"` // lets it go to the other side in a Word file
+	External bool   `json:"external,omitzero"` // lets it go to the other side in a Word file; not for an agent
 	From     *int   `json:"from,omitzero"`
 	ID       string `json:"id"`                // chosen as an edit's is, and not that of any edit
 	ReplyTo  string `json:"reply_to,omitzero"` // the ID of a comment

@@ -35,9 +35,9 @@ func TestEachFolderHasAPrefixOfItsOwn(t *testing.T) {
 
 func TestTheNamesOfImportsNeverChange(t *testing.T) {
 	for path, want := range map[string][2]string{ // as release 0.3 gave it, and now
-		"Acme Ltd/A lease.docx": {"", ""},
-		"Müller/Kündigung.docx": {"", ""},
-		"東京商事/契約書.docx":         {"", ""},
+		"Acme Ltd/A lease.docx": {"z.acme-ltd.a-lease-xslsrch5evbk", "z.acme-ltd.a-lease-xslsrch5evbk"},
+		"Müller/Kündigung.docx": {"z.m-ller.k-ndigung-cgczsp4yjvbr", "z.muller-u6cctcm3.kundigung-cgczsp4yjvbr"},
+		"東京商事/契約書.docx":         {"z.-.-smvdy4rq5ymk", "z.774mor3t.-smvdy4rq5ymk"},
 	} {
 		if got := [2]string{formerNameOfImport("z", path, nil), nameOfImport("z", path, nil)}; got != want {
 			t.Errorf("%s is named %q", path, got)

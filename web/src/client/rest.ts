@@ -29,6 +29,7 @@ export interface AmendAnswer {
 export interface AmendRequest {
   /** with security on, only the credential's name */
   author?: string;
+  /** true is for its author, if that is a person; any editor may send false */
   external?: boolean;
   /** of this change, so that a late retry cannot undo a later one; or the header Idempotency-Key */
   id?: string;
@@ -233,7 +234,7 @@ export interface CommentRequest {
   author?: string;
   /** the version that from and to refer to; not for a reply */
   base?: string;
-  /** lets it go to the other side in a Word file */
+  /** lets it go to the other side in a Word file; not for an agent */
   external?: boolean;
   from?: number;
   /** chosen as an edit's is, and not that of any edit */
