@@ -29,6 +29,8 @@ const (
 	NotAReply       Code = "not_a_reply"
 	Changed         Code = "changed"
 	FormatOff       Code = "format_off"
+
+	PreconditionRequired Code = "precondition_required"
 )
 
 // Codes beyond the contract's.
