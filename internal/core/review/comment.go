@@ -75,6 +75,7 @@ func ReplyPin(comment string, reply Remark) text.Pin {
 type Thread struct {
 	Comment string
 	Replies int // with those that have been deleted
+	Listed  int // without them
 	Deleted bool
 
 	resolutions resolutions
@@ -86,17 +87,21 @@ func (t Text) Thread(id string) (thread Thread, found bool) {
 	if _, found = t.comment(id); !found {
 		_, thread.Comment, found = t.Reply(id)
 	}
+	amended := t.amendments()
 	for pin := range t.replies() {
 		if commentOf(pin) != thread.Comment {
 			continue
 		}
 		if pin.Kind == commentReply {
 			thread.Replies++
+			if reply, _, _ := decodeRemark(pin.Data); !amended[remarkID{thread.Comment, reply.ID}].isDeleted() {
+				thread.Listed++
+			}
 		} else if !isAmendment(pin) {
 			thread.resolutions = append(thread.resolutions, resolutionOf(pin))
 		}
 	}
-	thread.Deleted = t.amendments().ofComment(thread.Comment).isDeleted()
+	thread.Deleted = amended.ofComment(thread.Comment).isDeleted()
 	return thread, found
 }
 

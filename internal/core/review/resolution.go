@@ -2,6 +2,7 @@ package review
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"quillmesh.dev/quillmesh/internal/core/text"
@@ -10,6 +11,7 @@ import (
 
 // Resolution resolves a comment, or reopens it. Each is a pin that is never removed. The one that follows most others holds,
 // and of rivals a reopening, since a comment that is wrongly open is still seen.
+// Every reply brings a reopening, and a thread stays resolved only if whoever resolved it had all of those.
 type Resolution struct {
 	Key     string // the same for each attempt at one request, or empty
 	By      string
@@ -17,7 +19,12 @@ type Resolution struct {
 
 	follows int
 	asker   *string // whose Key it is, which release 0.3 does not record
+	isReply bool    // it came with one
+	// repliesSeen is how many of those its thread had. Earlier releases do not record that, and are taken to have seen all.
+	repliesSeen int
 }
+
+const sawAllReplies = math.MaxInt
 
 type resolutions []Resolution
 
@@ -27,9 +34,21 @@ func (all resolutions) last() Resolution {
 		return Resolution{Reopens: true}
 	}
 	rank := map[bool]int{true: 1}
-	return slices.MaxFunc(all, func(a, b Resolution) int {
-		return cmp.Or(a.follows-b.follows, rank[a.Reopens]-rank[b.Reopens], cmp.Compare(a.By, b.By))
+	last := slices.MaxFunc(all, func(a, b Resolution) int {
+		return cmp.Or(a.follows-b.follows, rank[a.Reopens]-rank[b.Reopens], cmp.Compare(a.By, b.By),
+			cmp.Compare(a.repliesSeen, b.repliesSeen))
 	})
+	last.Reopens = last.Reopens || last.repliesSeen < all.replies()
+	return last
+}
+
+func (all resolutions) replies() (count int) {
+	for _, r := range all {
+		if r.isReply {
+			count++
+		}
+	}
+	return count
 }
 
 // ResolvedPin marks a comment of a file as resolved, by nobody in particular.
@@ -61,6 +80,15 @@ func (t Thread) Pin(r Resolution) text.Pin {
 	if last := t.resolutions.last(); !t.Changes(r) {
 		r.By, r.follows = last.By, last.follows
 	}
+	return t.encode(r, asker)
+}
+
+// ReopeningPin goes with a reply, even to a thread that is open: somebody may be resolving it at another site.
+func (t Thread) ReopeningPin(by string) text.Pin {
+	return t.encode(Resolution{By: by, Reopens: true, follows: len(t.resolutions), isReply: true}, by)
+}
+
+func (t Thread) encode(r Resolution, asker string) text.Pin {
 	var w wire.Writer
 	writeShort(&w, t.Comment)
 	w.Text("")
@@ -69,6 +97,8 @@ func (t Thread) Pin(r Resolution) text.Pin {
 	w.Bool(r.Reopens)
 	w.Count(r.follows)
 	w.Text(asker)
+	w.Bool(r.isReply)
+	w.Count(t.resolutions.replies())
 	return text.Pin{Kind: commentMark, Data: string(w)}
 }
 
@@ -76,13 +106,16 @@ func (t Thread) Pin(r Resolution) text.Pin {
 func resolutionOf(mark text.PlacedPin) Resolution {
 	_, rest := cutShort(mark.Data)
 	if rest == "" {
-		return Resolution{}
+		return Resolution{repliesSeen: sawAllReplies}
 	}
 	_, rest = cutText(rest)
 	r := wire.NewReader([]byte(rest))
 	made := Resolution{Key: r.Text(), By: r.Text(), Reopens: r.Bool(), follows: int(r.Uint())}
 	if len(r.Rest()) > 0 {
 		made.asker = new(r.Text())
+	}
+	if made.repliesSeen = sawAllReplies; len(r.Rest()) > 0 {
+		made.isReply, made.repliesSeen = r.Bool(), int(r.Uint())
 	}
 	return made
 }

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"math"
 	"cmp"
 
 	"quillmesh.dev/quillmesh/internal/core/review"
@@ -120,11 +121,21 @@ type resolvedAnswer struct {
 
 var resolveParameters = append([]parameter{{"key", "string", "of this request, so that a late retry cannot undo a later one"}}, actorParameters...)
 
+var repliesParameter = parameter{"replies", "integer", "how many the caller has read; an open thread that has more gets 412 changed"}
+
 func (s *server) resolve(c *call) error       { return c.setResolved(true) }
 func (s *server) reopenComment(c *call) error { return c.setResolved(false) }
 
 func (c *call) setResolved(resolved bool) error {
-	change := review.Resolution{Key: c.query().Get("key"), Reopens: !resolved}
+	q := c.query()
+	change := review.Resolution{Key: q.Get("key"), Reopens: !resolved}
+	var repliesRead *int
+	if q.Has("replies") {
+		repliesRead = new(q.number("replies", 0, 0, math.MaxInt))
+	}
+	if q.err != nil {
+		return q.err
+	}
 	if len(change.Key) > longestAmendmentKey {
 		return problem.New(problem.BadRequest, "a key may have up to %d bytes", longestAmendmentKey)
 	}
@@ -132,7 +143,8 @@ func (c *call) setResolved(resolved bool) error {
 	if err != nil {
 		return err
 	}
-	ack, err := reviews.ResolveOp.Do(&c.req, reviews.Resolution{Resolution: change, Doc: c.doc, Comment: id, Author: actor})
+	request := reviews.Resolution{Resolution: change, Doc: c.doc, Comment: id, Author: actor, RepliesRead: repliesRead}
+	ack, err := reviews.ResolveOp.Do(&c.req, request)
 	if err != nil {
 		return err
 	}

@@ -29,6 +29,8 @@ type Resolution struct {
 	review.Resolution
 	Doc, Comment string
 	Author       docs.Author
+	// RepliesRead, if it is given, is how many replies the author has read. A thread that has more is not resolved.
+	RepliesRead *int `json:",omitempty"`
 }
 
 const maxReplies = 500
@@ -37,6 +39,7 @@ var (
 	errNoComment   = problem.New(problem.NotFound, "this document has no such comment: list them again")
 	errManyReplies = problem.New(problem.TooLarge, "this comment has %d replies: begin a new one", maxReplies)
 	errReplyID     = problem.New(problem.IDReused, "this ID was used for a different reply: retry with exactly the same request, or use a new ID")
+	errUnreadReply = problem.New(problem.Changed, "this comment has a new reply: read it, and resolve the comment again")
 	// errReplyMade stays within this file.
 	errReplyMade = errors.New("the reply has been made")
 )
@@ -68,7 +71,7 @@ func (o *Ops) commentHere(ctx context.Context, c Comment) (ack docs.Ack, err err
 		case thread.Replies >= maxReplies:
 			return errManyReplies
 		}
-		edit.Pins = []text.Pin{review.ReplyPin(thread.Comment, remark)}
+		edit.Pins = []text.Pin{review.ReplyPin(thread.Comment, remark), thread.ReopeningPin(c.Author.Name)}
 		if c.External && !c.Author.Agent { // A person who answers them takes the comment for theirs.
 			first, _ := review.FrozenTextOf(view.Text, view.At).Amendable(thread.Comment)
 			edit.Pins = append(edit.Pins, review.Release(thread.Comment, first.Remark)...)
@@ -115,6 +118,9 @@ func (o *Ops) resolveHere(ctx context.Context, r Resolution) (docs.Ack, error) {
 	}
 	if thread.Deleted {
 		return docs.Ack{}, errNoComment
+	}
+	if !r.Reopens && r.RepliesRead != nil && *r.RepliesRead < thread.Listed && thread.Changes(r.Resolution) {
+		return docs.Ack{}, errUnreadReply
 	}
 	return o.docs.EditHere(ctx, docs.Edit{
 		Doc: r.Doc, ID: review.UniqueID(review.Resolved, thread.Comment, rand.Uint64()), Author: r.Author, Base: version,
