@@ -36,7 +36,7 @@ func addShareCommand() {
 	flags := addClientCommand(command, usualTimeout, func(ctx context.Context, c *client.Client, args []string) error {
 		switch {
 		case end != "":
-			return c.Unshare(ctx, args[0], end)
+			return endShare(ctx, c, args[0], end)
 		case share.Name == "" && share.Group == "":
 			return printWholeList(c.Shares(ctx, args[0]))
 		}
@@ -47,7 +47,7 @@ func addShareCommand() {
 	flags.StringVar(&share.Name, "name", "", "share it with this person or agent")
 	flags.StringVar(&share.Group, "group", "", "share it with this group")
 	flags.StringVar(&share.Role, "role", "reader", "reader or editor")
-	flags.StringVar(&end, "end", "", "the ID of a share to end")
+	flags.StringVar(&end, "end", "", "the ID of a share to end, with any that repeat it")
 	command.MarkFlagsMutuallyExclusive("name", "group", "end")
 }
 
@@ -66,6 +66,19 @@ func replaceShare(ctx context.Context, c *client.Client, doc string, share clien
 		}
 	}
 	return err
+}
+
+// endShare also ends those that give the same person or group the same role, or their access would go on.
+func endShare(ctx context.Context, c *client.Client, doc, id string) error {
+	all, err := c.Shares(ctx, doc)
+	if i := slices.IndexFunc(all.Items, func(s client.Share) bool { return s.ID == id }); i >= 0 {
+		for _, twin := range all.Items {
+			if ended := all.Items[i]; twin.ID != id && twin.Role == ended.Role && twin.Name == ended.Name && twin.Group == ended.Group {
+				err = errors.Join(err, c.Unshare(ctx, doc, twin.ID))
+			}
+		}
+	}
+	return errors.Join(err, c.Unshare(ctx, doc, id))
 }
 
 func addWallCommand() {
@@ -90,6 +103,9 @@ func addWallCommand() {
 		spread, err := c.RaiseWallAndDescribe(ctx, wall)
 		if err == nil {
 			printSpread(spread)
+		}
+		if err == nil && !wall.Here { // A site that is cut off cannot list the documents.
+			warnOfUnmatched(ctx, c, wall.Docs)
 		}
 		return err
 	}).Flags()

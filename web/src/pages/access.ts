@@ -5,6 +5,7 @@ import type { Visit } from "./connect";
 import { type Child, h } from "./dom";
 import { showPage } from "./frame";
 import { staleNote } from "./stale";
+import { strangersIn, unmatched } from "./wall-gaps";
 
 interface Credential {
   id: string;
@@ -56,22 +57,6 @@ function groupFields() {
   return { dom, reset, values };
 }
 
-/** A name or a group as a wall compares it. */
-const spelling = (name: string): string => name.toLowerCase().trim().replace(/\s+/g, " ").normalize();
-
-/** Says which of a wall's names and groups no credential has had. A slip there keeps nobody out. */
-function strangersIn(wall: Wall, known: Credential[]): HTMLElement | string {
-  const lacking = (named: string[] = [], all: string[]) => {
-    const spellings = new Set(all.map(spelling));
-    return named.filter((name) => !spellings.has(spelling(name))).map((name) => `“${name}”`);
-  };
-  const [names, groups] = [known.map((c) => c.name), known.flatMap((c) => c.groups ?? [])];
-  const strangers = [...lacking(wall.names, names), ...lacking(wall.groups, groups)];
-  return strangers.length === 0
-    ? ""
-    : h("p", { class: "complaint" }, `Nobody who has signed in matches ${strangers.join(" or ")}: check the spelling.`);
-}
-
 /** A titled table, and a way to run what changes it that shows any refusal. */
 function section(title: string, columns: string[]) {
   const [body, complaint] = [h("tbody"), h("p", { class: "complaint", role: "alert" })];
@@ -90,7 +75,7 @@ function section(title: string, columns: string[]) {
   const attempt = (work: () => Promise<unknown>) => (event?: Event) => {
     event?.preventDefault();
     complaint.textContent = "";
-    work().catch((error) => (complaint.textContent = error.message));
+    return work().catch((error) => (complaint.textContent = error.message));
   };
   return { dom, body, table, stale, attempt, showSpread };
 }
@@ -130,6 +115,10 @@ function walls(client: Client): HTMLElement {
     body.replaceChildren(...rows);
     const known = await client.listAll<Credential>("/v1/admin/credentials", "credentials");
     all.forEach((wall, i) => rows[i].cells[1].append(strangersIn(wall, known)));
+    // The newest come first, since someone is waiting to hear about those. A later list ends the look-ups for this one.
+    const raised = (i: number) => Date.parse((all[i] as Wall & { at: string }).at);
+    for (const i of [...all.keys()].sort((a, b) => raised(b) - raised(a)))
+      for (const pattern of all[i].docs) if (rows[i].isConnected) rows[i].cells[0].append(await unmatched(client, pattern));
   }
 
   const onsubmit = attempt(async () => {

@@ -8,6 +8,10 @@ export function shareButton(visit: Visit, doc: string): HTMLElement {
   return h("button", { class: "tab", onclick: () => showShares(visit, doc) }, "Share");
 }
 
+const holderOf = ({ name, group }: Share) => JSON.stringify([name, group]);
+
+const byHolder = (all: Share[]) => [...new Set(all.map(holderOf))].map((holder) => all.filter((share) => holderOf(share) === holder));
+
 function showShares({ client, me }: Visit, doc: string): void {
   const list = h("ul", { class: "shares" });
   const stale = staleNote();
@@ -26,17 +30,25 @@ function showShares({ client, me }: Visit, doc: string): void {
     h("option", { value: "editor" }, "may edit"),
   );
 
-  function row(share: Share): HTMLElement {
-    const text = `${share.name ? `Whoever signs in as ${share.name}` : `The group ${share.group}`} may ${share.role === "editor" ? "edit" : "read"}`;
-    const end = h("button", { class: "link", type: "button", onclick: () => change(client.unshare(doc, share.id)) }, "Remove");
-    return h("li", {}, h("span", {}, text), end);
+  function row(theirs: Share[]): HTMLElement {
+    const [{ name, group }] = theirs;
+    const may = theirs.some(({ role }) => role === "editor") ? "edit" : "read";
+    const end = h("button", { class: "link", type: "button", onclick: () => change(endAll(theirs[0])) }, "Remove");
+    return h("li", {}, h("span", {}, `${name ? `Whoever signs in as ${name}` : `The group ${group}`} may ${may}`), end);
+  }
+
+  /** A row stands for all of someone's shares, with any that a colleague has made since it was drawn. */
+  async function endAll(shown: Share): Promise<void> {
+    const all = await client.shares(doc);
+    const ids = [shown, ...all].filter((share) => holderOf(share) === holderOf(shown)).map(({ id }) => id);
+    for (const id of new Set(ids)) await client.unshare(doc, id);
   }
 
   async function change(request?: Promise<void>): Promise<void> {
     const complain = (error: Error) => void (complaint.textContent = error.message);
     complaint.textContent = "";
     await request?.catch(complain);
-    await client.shares(doc, stale.renew()).then((all) => list.replaceChildren(...all.map(row)), complain);
+    await client.shares(doc, stale.renew()).then((all) => list.replaceChildren(...byHolder(all).map(row)), complain);
   }
 
   /** The highest of someone's roles counts, so a new share ends those that give them another. */
@@ -45,16 +57,13 @@ function showShares({ client, me }: Visit, doc: string): void {
     whom.value = "";
     const all = await client.shares(doc);
     const made = all.find(({ id }) => id === share.id) ?? share; // The node may have mended its spelling.
-    for (const old of all) {
-      const isTheirs = old.name === made.name && old.group === made.group;
-      if (isTheirs && old.role !== share.role) await client.unshare(doc, old.id);
-    }
+    for (const old of all) if (holderOf(old) === holderOf(made) && old.role !== share.role) await client.unshare(doc, old.id);
   }
 
-  function onsubmit(event: Event): void {
+  function onsubmit(event: Event): Promise<void> {
     event.preventDefault();
     const share = { id: crypto.randomUUID(), [kind.value]: whom.value.trim(), role: role.value as Share["role"] };
-    void change(replace(share));
+    return change(replace(share));
   }
 
   const form = h(
