@@ -25,10 +25,12 @@ bench-editor: build chromium web/node_modules/.package-lock.json
 web/node_modules/.package-lock.json: web/package-lock.json
 	cd web && npm ci --ignore-scripts --no-audit --no-fund
 
-# Installs Debian's Chromium, unless there is one on the PATH or in $CHROMIUM.
+# Installs Debian's Chromium, unless there is one on the PATH or in $CHROMIUM, and the programs that read what it prints.
 chromium:
 	@test -n "$$CHROMIUM" || command -v chromium >/dev/null || \
 		{ apt-get update -qq && DEBIAN_FRONTEND=noninteractive apt-get install -y -qq chromium fonts-noto-color-emoji >/dev/null; }
+	@command -v pdftotext >/dev/null || \
+		{ apt-get update -qq && DEBIAN_FRONTEND=noninteractive apt-get install -y -qq poppler-utils >/dev/null; }
 
 # The same for Firefox, after Chromium because only one apt-get can run at a time.
 firefox: chromium

@@ -733,6 +733,51 @@ type PreviewAnswer struct {
 	} `json:"withheld"`
 }
 
+type PrintedMargin struct {
+	Centre    []PrintedRun `json:"centre"`
+	Left      []PrintedRun `json:"left"`
+	Right     []PrintedRun `json:"right"`
+	Watermark string       `json:"watermark,omitzero"`
+}
+
+type PrintedMargins struct {
+	Even  PrintedMargin `json:"even"`
+	First PrintedMargin `json:"first"`
+	Usual PrintedMargin `json:"usual"`
+}
+
+type PrintedRun struct {
+	Count   string    `json:"count,omitzero"` // page or pages: the number that stands here
+	Crop    []float64 `json:"crop,omitzero"`  // the shares of the picture that are cut off at its left, top, right and bottom
+	Height  float64   `json:"height,omitzero"`
+	Picture string    `json:"picture,omitzero"` // a name in pictures
+	Text    string    `json:"text,omitzero"`
+	Undrawn string    `json:"undrawn,omitzero"` // what stands here that no browser can draw, such as a chart
+	Width   float64   `json:"width,omitzero"`   // in points
+}
+
+type PrintedSection struct {
+	FirstPage  *int           `json:"first_page,omitzero"` // the number of its first page, if numbering starts again
+	Footer     PrintedMargins `json:"footer"`
+	From       int            `json:"from"`
+	Header     PrintedMargins `json:"header"`
+	PageFormat string         `json:"page_format,omitzero"` // Word's name for the form of its page numbers
+}
+
+type Printout struct {
+	Objects map[string][]struct {
+		Count   string    `json:"count,omitzero"` // page or pages: the number that stands here
+		Crop    []float64 `json:"crop,omitzero"`  // the shares of the picture that are cut off at its left, top, right and bottom
+		Height  float64   `json:"height,omitzero"`
+		Picture string    `json:"picture,omitzero"` // a name in pictures
+		Text    string    `json:"text,omitzero"`
+		Undrawn string    `json:"undrawn,omitzero"` // what stands here that no browser can draw, such as a chart
+		Width   float64   `json:"width,omitzero"`   // in points
+	} `json:"objects"` // what each picture, text box, equation or embedded file shows, and the pictures of each note, by ID
+	Pictures map[string]string `json:"pictures"` // data URLs, by name
+	Sections []PrintedSection  `json:"sections"`
+}
+
 type ProblemAnswer struct {
 	Code    string  `json:"code"`
 	Detail  string  `json:"detail"`

@@ -26,7 +26,7 @@ const int32 = (n: number) => Buffer.from(Uint32Array.of(n).buffer);
 const int16 = (n: number) => int32(n).subarray(0, 2);
 
 /** Nothing is compressed. */
-export function zip(files: Record<string, string>): Uint8Array<ArrayBuffer> {
+export function zip(files: Record<string, string | Uint8Array>): Uint8Array<ArrayBuffer> {
   let [entries, directory] = [Buffer.alloc(0), Buffer.alloc(0)];
   for (const [name, content] of Object.entries(files).map((pair) => pair.map((text) => Buffer.from(text)))) {
     const sizes = [crc32(content), content.length, content.length, name.length].map(int32);

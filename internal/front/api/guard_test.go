@@ -104,6 +104,7 @@ var endpoints = []endpoint{
 	{"GET /v1/docs/{doc}/docx", "", "", "ream"},
 	{"GET /v1/docs/{doc}/turns", "", "", "ream"},
 	{"POST /v1/docs/{doc}/turns", "", `{"id":"$ID:9"}`, "em"},
+	{"GET /v1/docs/{doc}/printout", "", "", "ream"},
 	{"GET /v1/docs/{doc}/turns/{id}/docx", "", "", "ream"},
 	{"POST /v1/docs/{doc}/turns/{id}/reply", "?id=$ID:r", "", "em"},
 	{"GET /v1/docs/{doc}/next-turn", "", "", "ream"},

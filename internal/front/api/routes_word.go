@@ -9,6 +9,7 @@ func (s *server) wordRoutes() []route {
 	return []route{
 		{"PUT /v1/docs/{doc}/docx", toImport, "import", unmarked, s.importWord, "importWord", "Create a document from a Word file", actorParameters, wordMedia, importAnswer{}},
 		{"GET /v1/docs/{doc}/docx", toRead, "export", byAnswer, s.exportWord, "exportWord", "Write any document as a Word file", exportParameters, nil, wordMedia},
+		{"GET /v1/docs/{doc}/printout", toRead, "export", byAnswer, s.printout, "printout", "Give the headers, footers and pictures that go on paper", choiceParameters, nil, docx.Printout{}},
 		{"GET /v1/docs/{doc}/turns", toRead, unaudited, byAnswer, s.turns, "listTurns", "List the turns of a negotiation with their replies, in pages", turnsParameters, nil, turnsAnswer{}},
 		{"POST /v1/docs/{doc}/turns", toDecide, "send", unmarked, s.sendTurn, "sendTurn", "Record that a version goes to the other side, exactly once", nil, turnRequest{}, turnAnswer{}},
 		{"GET /v1/docs/{doc}/turns/{id}/docx", toRead, "export", byAnswer, s.turnFile, "turnFile", "Give the Word file of a turn", nil, nil, wordMedia},

@@ -11,6 +11,8 @@ var (
 	ImportOp = dispatch.Declare(dispatch.Changes, (*Ops).ImportWord).Within(importWithin)
 	ExportOp = dispatch.AtHost(91, dispatch.Reads, func(q WordExport) string { return q.Doc }, (*Ops).exportHere).InOwnTime()
 
+	PrintoutOp = dispatch.AtHost(179, dispatch.Reads, func(q docs.Choice) string { return q.Doc }, (*Ops).printoutHere).InOwnTime()
+
 	SendOp      = dispatch.AtHost(160, dispatch.Changes, func(q Sending) string { return q.Doc }, (*Ops).sendHere).Within(importWithin).Outlasting()
 	ReceiveOp   = dispatch.AtHost(161, dispatch.Changes, func(q Receiving) string { return q.Doc }, (*Ops).receiveHere).Within(importWithin).Outlasting()
 	NextTurnOp  = dispatch.AtHost(162, dispatch.Reads, func(q Sending) string { return q.Doc }, (*Ops).nextFileHere).InOwnTime()

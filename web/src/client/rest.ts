@@ -903,6 +903,65 @@ export interface PreviewAnswer {
   };
 }
 
+export interface PrintedMargin {
+  centre: PrintedRun[];
+  left: PrintedRun[];
+  right: PrintedRun[];
+  watermark?: string;
+}
+
+export interface PrintedMargins {
+  even: PrintedMargin;
+  first: PrintedMargin;
+  usual: PrintedMargin;
+}
+
+export interface PrintedRun {
+  /** page or pages: the number that stands here */
+  count?: string;
+  /** the shares of the picture that are cut off at its left, top, right and bottom */
+  crop?: number[];
+  height?: number;
+  /** a name in pictures */
+  picture?: string;
+  text?: string;
+  /** what stands here that no browser can draw, such as a chart */
+  undrawn?: string;
+  /** in points */
+  width?: number;
+}
+
+export interface PrintedSection {
+  /** the number of its first page, if numbering starts again */
+  first_page?: number;
+  footer: PrintedMargins;
+  from: number;
+  header: PrintedMargins;
+  /** Word's name for the form of its page numbers */
+  page_format?: string;
+}
+
+export interface Printout {
+  /** what each picture, text box, equation or embedded file shows, and the pictures of each note, by ID */
+  objects: { [key: string]: {
+    /** page or pages: the number that stands here */
+    count?: string;
+    /** the shares of the picture that are cut off at its left, top, right and bottom */
+    crop?: number[];
+    height?: number;
+    /** a name in pictures */
+    picture?: string;
+    text?: string;
+    /** what stands here that no browser can draw, such as a chart */
+    undrawn?: string;
+    /** in points */
+    width?: number;
+  }[] };
+  /** data URLs, by name */
+  pictures: { [key: string]: string };
+  sections: PrintedSection[];
+}
+
 export interface ProblemAnswer {
   code: string;
   detail: string;

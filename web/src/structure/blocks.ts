@@ -6,7 +6,7 @@ import type { Change } from "../sync/change";
 import type { FlatText, Line } from "../view/flat-text";
 import type { Range } from "../view/positions";
 import { paragraphNode, schema } from "../view/schema";
-import type { StructureExcerpt } from "./excerpt";
+import type { Properties, StructureExcerpt } from "./excerpt";
 import { colour, type Drawn, type Looks } from "./looks";
 import type { Cell } from "./protocol";
 
@@ -17,7 +17,7 @@ interface Item {
 
 /** Word allows no more. */
 const mostColumns = 63;
-/** A longer row is drawn only in part. */
+/** A longer row is drawn in part, like any text, if it has only one cell. */
 const rowUnits = 12_000;
 
 export function drawBlocks(lines: Line[], text: FlatText, excerpt: StructureExcerpt, looks: Looks): Node[] {
@@ -85,16 +85,18 @@ function drawTable(items: Item[], depth: number, excerpt: StructureExcerpt): Nod
   return schema.nodes.table.create({ widths: shares, attributes: borders ? { class: "ruled" } : {} }, whole);
 }
 
-/** Widens a range to whole rows, as far as they are known. */
+/** Widens a range to whole rows, as far as they are known. Cells stand side by side, so no part of a row can be drawn alone. */
 export function wholeRows({ from, to }: Range, excerpt: StructureExcerpt): Range {
-  const rowAt = (position: number) => {
-    const [cell] = excerpt.paragraphAt(position)?.cells ?? [];
-    if (!cell) return [];
-    const near = excerpt.paragraphsIn({ from: position - rowUnits, to: position + rowUnits });
-    const row = near.filter(({ cells }) => cells[0]?.table === cell.table && cells[0].row === cell.row);
-    return row.at(-1)!.end - row[0].start <= rowUnits ? row : [];
+  const rowAt = (position: number): Range | undefined => {
+    for (const [depth, cell] of (excerpt.paragraphAt(position)?.cells ?? []).entries()) {
+      const isInRow = ({ cells }: Properties) => cells[depth]?.table === cell.table && cells[depth].row === cell.row;
+      const row = excerpt.stretchAround(position, isInRow);
+      const isAlone = excerpt.tables.get(cell.table)?.widths?.length === (cell.column_span ?? 1);
+      if (!isAlone || row.to - row.from <= rowUnits) return row;
+    }
+    return undefined;
   };
-  return { from: rowAt(from)[0]?.start ?? from, to: rowAt(to).at(-1)?.end ?? to };
+  return { from: rowAt(from)?.from ?? from, to: rowAt(to)?.to ?? to };
 }
 
 /**

@@ -120,6 +120,16 @@ export class StructureExcerpt {
     return found.map((paragraph, i) => ({ ...paragraph, start: (this.paragraphs[first + i - 1]?.end ?? this.start - 1) + 1 }));
   }
 
+  /** From the start of the first to the LF of the last of the like paragraphs that adjoin the one at a position, which must be covered. */
+  stretchAround(position: number, isAlike: (paragraph: Properties) => boolean): Range {
+    const { paragraphs } = this;
+    let first = this.indexAt(position);
+    let last = first;
+    while (first > 0 && isAlike(paragraphs[first - 1])) first--;
+    while (last + 1 < paragraphs.length && isAlike(paragraphs[last + 1])) last++;
+    return { from: (paragraphs[first - 1]?.end ?? this.start - 1) + 1, to: paragraphs[last].end };
+  }
+
   /** Runs that cover a range exactly. Where the text has no formatting of its own, the format is empty. */
   runsIn({ from, to }: Range): (Run & { look: Values })[] {
     const [runs, none]: [(Run & { look: Values })[], Values] = [[], {}];

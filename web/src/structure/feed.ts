@@ -1,5 +1,6 @@
 import { type ChangeEvent, isCatchUp, type Session, type Slice } from "../client";
 import { pause } from "../client/client";
+import type { Query } from "../client/link";
 import { offlineMs } from "../editor/indicator";
 import { inNextLull } from "../editor/lull";
 import { type Change, countUnits, growth, snap } from "../sync/change";
@@ -145,7 +146,10 @@ export class StructureFeed {
     this.busy = true;
     this.askedAt = performance.now();
     this.dueMs = Infinity;
-    const loaded = await this.load(this.around(marginUnits), { since: [] });
+    // The viewport has all that is known of a table's row. If that is cut off, the row's end may be any way off.
+    const { from, to } = this.view.viewport;
+    const isCutOff = !this.excerpt.covers(this.around(1));
+    const loaded = await this.load(this.around(Math.max(marginUnits, isCutOff ? to - from : 0)), { since: [] });
     if (!loaded) this.askWithin(0);
     setTimeout(() => (this.busy = false), loaded || this.question ? 0 : 1000);
   }
@@ -162,6 +166,22 @@ export class StructureFeed {
     }
     use(this.excerpt, wanted);
     return true;
+  }
+
+  /** An excerpt of the whole text, for a caller that cannot wait. `ask` gives the answers at the view's version, or nothing. */
+  wholeNow(ask: (route: string, query: Query) => unknown): StructureExcerpt | undefined {
+    const { sync } = this.session;
+    const [position, unsent] = [sync.positionsAt(sync.version), sync.unsent()];
+    if (!position || this.question?.jobs) return undefined;
+    const requests = requestsFor({ from: 0, to: beyondAnyText });
+    let request = requests.next();
+    for (let answer; !request.done; request = requests.next(answer))
+      if (!(answer = ask(request.value.route, request.value.query))) return undefined;
+    const { pages, slice } = request.value;
+    const excerpt = new StructureExcerpt(new Map(Object.entries(slice.kinds ?? {}))).load(pages, slice, 0);
+    replay(excerpt, unsent.changes.toReversed(), unsent.statements);
+    excerpt.loadExtents(pages, position, (offset) => this.behindUnsaved(position, offset));
+    return excerpt;
   }
 
   private everywhere(change: (excerpt: StructureExcerpt) => void): void {
@@ -234,22 +254,34 @@ export class StructureFeed {
     return next - before <= 1 ? before : before + snap(this.view.text.slice(before, next), next - before - 1);
   }
 
-  private async fetch(at: string, { from, to }: Range, insists: boolean): Promise<{ pages: Structure[]; slice: Slice }> {
+  private async fetch(at: string, range: Range, insists: boolean): Promise<Fetched> {
     const { client, doc } = this.session;
-    const get = <T>(route: string, query: object) => {
-      const [path, call] = [`/v1/docs/${doc}/${route}`, { query: { at, ...query } }];
-      return insists ? client.call<T>(path, call) : client.link.json<T>(path, call);
-    };
-    const [pages, slices]: [Structure[], Slice[]] = [[], []];
-    for (let next: number | undefined = from; next !== undefined; next = pages.at(-1)!.next) {
-      const page: Structure = await get<Structure>("structure", { from: next, to, limit: pageParagraphs });
-      const paragraphs = page.paragraphs!;
-      const whole = { from: paragraphs[0].from, to: Math.min(paragraphs.at(-1)!.to + 1, page.length) };
-      slices.push((await get<{ slice: Slice }>("slice", whole)).slice);
-      pages.push(page);
+    const requests = requestsFor(range);
+    let request = requests.next();
+    while (!request.done) {
+      const [path, call] = [`/v1/docs/${doc}/${request.value.route}`, { query: { at, ...request.value.query } }];
+      request = requests.next(await (insists ? client.call(path, call) : client.link.json(path, call)));
     }
-    return { pages, slice: joined(slices) };
+    return request.value;
   }
+}
+
+interface Fetched {
+  pages: Structure[];
+  slice: Slice;
+}
+
+/** Yields each request that the structure of a range takes, and is given its answer. */
+function* requestsFor({ from, to }: Range): Generator<{ route: string; query: Query }, Fetched, unknown> {
+  const [pages, slices]: [Structure[], Slice[]] = [[], []];
+  for (let next: number | undefined = from; next !== undefined; next = pages.at(-1)!.next) {
+    const page = (yield { route: "structure", query: { from: next, to, limit: pageParagraphs } }) as Structure;
+    const paragraphs = page.paragraphs!;
+    const whole = { from: paragraphs[0].from, to: Math.min(paragraphs.at(-1)!.to + 1, page.length) };
+    slices.push(((yield { route: "slice", query: whole }) as { slice: Slice }).slice);
+    pages.push(page);
+  }
+  return { pages, slice: joined(slices) };
 }
 
 /** Makes the person's changes, each to the result of the one before, just as they were stated. */

@@ -7,12 +7,13 @@ import { askToErase } from "../pages/erasing";
 import { menu } from "../pages/menu";
 import { chooseWordFile, downloadWordFile, type Edition, editions } from "../pages/word-files";
 import type { Visit } from "../pages/connect";
+import { Printer } from "../print";
+import type { PlacedConflict } from "../print/doubts";
 import { Clauses } from "./clauses";
 import { Formatter } from "./formatter";
 import { InsertDialogs } from "./insert-dialogs";
 import { Notes } from "./notes";
 import { isNote } from "./objects";
-import { Printer } from "./print";
 import type { Embedded, Styles } from "./protocol";
 import type { Rewording } from "./steps";
 import { Structured } from "./structured";
@@ -34,13 +35,14 @@ export class StructureTools {
     private visit: Visit,
     /** Whether a download has to wait for anything else. */
     private othersUnsaved: () => boolean,
+    knownConflicts: () => PlacedConflict[],
   ) {
     const { view } = editor;
     this.structured = new Structured(editor);
     this.formatter = new Formatter(editor, this.structured);
     this.dialogs = new InsertDialogs(editor, this.structured, this.formatter);
     this.clauses = new Clauses(editor, this.structured);
-    const printer = new Printer(editor, this.structured);
+    const printer = new Printer(editor, this.structured, knownConflicts);
     const fileMenu = menu("File", () => ({
       ...(view.editable && { "Open a Word file…": () => chooseWordFile(visit) }),
       ...Object.fromEntries(editions.map((edition) => [edition.label, () => void this.download(edition)])),

@@ -36,12 +36,12 @@ export function toAddress(typed: string): string {
 /** Whether a cross-reference's words are not those of its clause's present number. */
 export const isOutdated = (field: Field, text: FlatText) => field.value !== undefined && field.value !== text.slice(field.from, field.to);
 
-export function decorateObjects({ from, to }: Range, text: FlatText, excerpt: StructureExcerpt): Decoration[] {
+export function decorateObjects({ from, to }: Range, text: FlatText, excerpt: StructureExcerpt, draw = drawObject): Decoration[] {
   const fields = excerpt.fields.filter((field) => field.to > from && field.from < to);
   const objects = excerpt.objectsOn({ from: from - 1, to }).filter((object) => isShown(object) && from <= object.at && object.at < to);
   const widgets = objects.map((object): Decoration => {
     const key = JSON.stringify([object.id, object.label, object.text]);
-    return { at: object.at, key, side: -1, draw: () => drawObject(object) };
+    return { at: object.at, key, side: -1, draw: () => draw(object) };
   });
   return [...fields.flatMap((field) => decorateField(field, text)), ...widgets];
 }
@@ -71,7 +71,7 @@ function decorateField(field: Field, text: FlatText): Decoration[] {
   return kind === "link" ? [{ from, to, attributes: { title: target } }] : [];
 }
 
-function drawObject(object: Embedded): HTMLElement {
+export function drawObject(object: Embedded): HTMLElement {
   const { kind, label = "*", text } = object;
   if (isNote(object)) return h("sup", { class: "note-mark", title: text }, label);
   if (kind === "hidden") return h("span", { class: "object", "data-kind": kind, title: `Hidden words: ${text ?? ""}` }, "hidden");

@@ -50,6 +50,11 @@ export class Toolbar {
       );
     const isNumbered = () => /[\p{L}\p{N}…]/u.test(formatter.paragraph.label);
     this.update = this.button("Update references", "Update references", () => void formatter.updateReferences());
+    const levels = [
+      this.button(icon(icons.promote), "Up a level (Ctrl-[)", () => formatter.indent(-1)),
+      this.button(icon(icons.demote), "Down a level (Ctrl-])", () => formatter.indent(1)),
+    ];
+    for (const button of levels) button.dataset.repeats = "";
     this.dom.append(
       styles,
       emphasis("bold", "b", "Bold (Ctrl-B)"),
@@ -63,8 +68,7 @@ export class Toolbar {
         () => formatter.toggleList(true),
         () => formatter.paragraph.label !== "" && !isNumbered(),
       ),
-      this.button(icon(icons.promote), "Up a level (Ctrl-[)", () => formatter.indent(-1)),
-      this.button(icon(icons.demote), "Down a level (Ctrl-])", () => formatter.indent(1)),
+      ...levels,
       aligns,
       menu("Insert", () => dialogs.menu()),
       menu("Table", () => this.tableMenu()),

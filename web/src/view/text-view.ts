@@ -173,13 +173,13 @@ export class TextView {
 
   /** The text that is on the screen or near it. */
   get viewport(): Range {
-    const { from, to } = toLines(this.text, this.window);
+    const { from, to } = toLines(this.text, this.widened(this.window));
     return { from, to: Math.min(to, this.text.length) };
   }
 
   /** Roughly the text that is on the screen. */
   get visible(): Range {
-    return this.scroller.visible();
+    return this.widened(this.scroller.visible());
   }
 
   /** Roughly the position that the person is reading, a little below the top of the screen. */
@@ -548,8 +548,11 @@ export class TextView {
     const { anchor, head, from, to, cells } = this.selection;
     const ends = [0, text.length].map((position) => ({ from: position, to: position }));
     const wanted = [this.window, aroundCursor(text, anchor), aroundCursor(text, head), ...ends, ...(cells ? [{ from, to }] : [])];
-    const widened = wanted.map((range) => this.layout.widen?.(range) ?? range);
-    return joinRanges(widened.map((range) => toLines(text, range)));
+    return joinRanges(wanted.map((range) => toLines(text, this.widened(range))));
+  }
+
+  private widened(range: Range): Range {
+    return this.layout.widen?.(range) ?? range;
   }
 
   private draw(base?: EditorState): void {

@@ -890,6 +890,43 @@ PreviewAnswer = TypedDict("PreviewAnswer", {
     "withheld": dict[str, Any],
 })
 
+PrintedRun = TypedDict("PrintedRun", {
+    "count": NotRequired[str],
+    "crop": NotRequired[list[float]],
+    "height": NotRequired[float],
+    "picture": NotRequired[str],
+    "text": NotRequired[str],
+    "undrawn": NotRequired[str],
+    "width": NotRequired[float],
+})
+
+PrintedMargin = TypedDict("PrintedMargin", {
+    "centre": list[PrintedRun],
+    "left": list[PrintedRun],
+    "right": list[PrintedRun],
+    "watermark": NotRequired[str],
+})
+
+PrintedMargins = TypedDict("PrintedMargins", {
+    "even": PrintedMargin,
+    "first": PrintedMargin,
+    "usual": PrintedMargin,
+})
+
+PrintedSection = TypedDict("PrintedSection", {
+    "first_page": NotRequired[int],
+    "footer": PrintedMargins,
+    "from": int,
+    "header": PrintedMargins,
+    "page_format": NotRequired[str],
+})
+
+Printout = TypedDict("Printout", {
+    "objects": dict[str, Any],
+    "pictures": dict[str, Any],
+    "sections": list[PrintedSection],
+})
+
 ProblemAnswer = TypedDict("ProblemAnswer", {
     "code": str,
     "detail": str,
@@ -1420,13 +1457,14 @@ class Calls(ABC):
         doc: str,
         id: str,
         *,
+        replies: int | None = None,
         key: str | None = None,
         author: str | None = None,
     ) -> ResolvedAnswer:
         """Mark a comment as dealt with."""
         return cast(ResolvedAnswer, self._call(
             "POST", "/v1/docs/{doc}/comments/{id}/resolve", {"doc": doc, "id": id},
-            query={"key": key, "author": author},
+            query={"replies": replies, "key": key, "author": author},
             body={},
         ))
 

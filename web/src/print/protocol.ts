@@ -1,0 +1,5 @@
+import type { PrintedMargin, PrintedRun, PrintedSection, Printout } from "../client/rest";
+
+export type { PrintedMargin as Margin, PrintedRun as Run, PrintedSection as Section, Printout };
+
+export const sides = ["left", "centre", "right"] as const;
