@@ -5,10 +5,12 @@ import { showDocuments } from "./pages/documents";
 import { h, trusted } from "./pages/dom";
 import { showEditor } from "./pages/editor";
 import { showPage, tellOnArrival } from "./pages/frame";
+import { guardPresses } from "./pages/presses";
 import { showSpend } from "./pages/spend";
 import { acceptWordFiles } from "./pages/word-files";
 
 async function start(): Promise<void> {
+  guardPresses();
   const visit = await connect();
   acceptWordFiles(visit);
   const doc = location.pathname.match(/^\/d\/(.+)/)?.[1];

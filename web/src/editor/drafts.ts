@@ -27,15 +27,19 @@ export const outboxKeys = (doc: string, me: Me) => draftKeys(`${doc}~outbox`, me
 /** The documents in which a person has unsaved changes on this computer. */
 export const draftedDocuments = (me: Me) => [...new Set(keysFrom(owner(me)).map((key) => key.slice(owner(me).length).split(/[ ~]/)[0]))];
 
-/** The person's other tabs are told, since they would store their drafts again. */
+/** The person's other tabs are told, since they would go on showing the text, and store their drafts again. */
 export function discardDrafts(me: Me): void {
-  if (keysFrom(owner(me)).length > 0) signingOut?.postMessage(owner(me));
+  signingOut?.postMessage(keysFrom(owner(me)).length > 0 ? owner(me) : { withoutDrafts: owner(me) });
   stopKeeping(me);
 }
 
-export function onDraftsDiscarded(me: Me, listener: () => void): void {
+/** `discards` says whether the person has agreed to lose what is unsaved. */
+export function onSigningOut(me: Me, listener: (discards: boolean) => void): void {
   signingOut = new BroadcastChannel("signing out");
-  signingOut.onmessage = ({ data }) => data === owner(me) && (stopKeeping(me), listener());
+  signingOut.onmessage = ({ data }) => {
+    if (data === owner(me)) stopKeeping(me);
+    if ((data.withoutDrafts ?? data) === owner(me)) listener(data === owner(me));
+  };
 }
 
 function stopKeeping(me: Me): void {

@@ -51,8 +51,9 @@ export class Find {
     editor.onEdits((edits) => (this.areNotesOld ||= edits.some((edit) => edit.structure || isCatchUp(edit))));
     const button = (label: string, onclick: () => void) => h("button", { onclick }, label);
     const options = [h("label", {}, this.matchCase, "Match case"), h("label", {}, this.wholeWords, "Whole words")];
-    const steps = [button("Previous", () => this.go(-1)), button("Next", () => this.go(1))];
-    const replacing = [this.replacement, button("Replace", () => this.replaceOne()), button("Replace all", () => void this.replaceAll())];
+    const step = (label: string, direction: 1 | -1) => h("button", { "data-repeats": true, onclick: () => this.go(direction) }, label);
+    const steps = [step("Previous", -1), step("Next", 1)];
+    const replacing = [this.replacement, button("Replace", () => this.replaceOne()), button("Replace all", () => this.replaceAll())];
     this.dom.append(
       h("div", { class: "row" }, this.query, ...steps, ...options, this.count),
       this.noteWords,
@@ -99,7 +100,7 @@ export class Find {
     if (event.isComposing) return;
     if (event.key === "Escape") this.close();
     else if (event.key === "Enter" && event.target === this.query) this.go(event.shiftKey ? -1 : 1);
-    else if (event.key === "Enter" && event.target === this.replacement) this.replaceOne();
+    else if (event.key === "Enter" && event.target === this.replacement) void (event.repeat || this.replaceOne());
     else return;
     event.preventDefault();
   }

@@ -20,7 +20,7 @@ export class Versions {
     const input = h("input", { placeholder: "Sent to the buyer", "aria-label": "Name for this version", required: true, maxlength: 128 });
     const onsubmit = (event: Event) => {
       event.preventDefault();
-      void this.attempt(() => this.name(input));
+      return this.attempt(() => this.name(input));
     };
     this.dom.append(h("h2", {}, "Versions"), h("p", {}, "A named version is kept for ever."));
     if (mayName) this.dom.append(h("form", { class: "row", onsubmit }, input, h("button", { class: "primary" }, "Name")));

@@ -1,5 +1,6 @@
 import { Client, isFinal, type Me, type Node } from "../client";
-import { discardDrafts, draftedDocuments, onDraftsDiscarded } from "../editor/drafts";
+import { discardDrafts, draftedDocuments, onSigningOut } from "../editor/drafts";
+import { drawCurtain } from "./curtain";
 import { h } from "./dom";
 import { ask, showPage } from "./frame";
 import { endSignOn, goToProvider, hasTriedSignOn, offersSignOn, onSharedCredential, returnFromProvider, sharedCredential } from "./sign-on";
@@ -36,8 +37,11 @@ export async function connect(): Promise<Visit> {
       return signIn(client, undefined, complaint);
     });
   client.writeAs(me.secure ? me.name : "editor");
-  onSharedCredential((credential) => !credential && !sessionStorage.getItem("credential") && location.assign("/"));
-  onDraftsDiscarded(me, () => (sessionStorage.clear(), location.assign("/")));
+  onSharedCredential((credential) => !credential && !sessionStorage.getItem("credential") && leaveSignedOut());
+  onSigningOut(me, (discards) => {
+    if (discards) sessionStorage.clear();
+    leaveSignedOut();
+  });
   const discover = async () => {
     await client.discover();
     if (client.nodes[0].url === location.origin) localStorage.setItem("nodes", JSON.stringify(client.nodes));
@@ -45,6 +49,13 @@ export async function connect(): Promise<Visit> {
   void discover();
   setInterval(() => client.failures === 0 && discover().catch(() => {}), 60_000);
   return { client, me };
+}
+
+/** The person has signed out in another tab. They are not here to let a page go that asks first, so it is cleared before. */
+function leaveSignedOut(): void {
+  sessionStorage.removeItem("credential");
+  drawCurtain("Quillmesh", h("h1", {}, "You have signed out"));
+  location.assign("/");
 }
 
 /** Tells whom a credential is for. It throws if that is not the person who has this page open. */
@@ -63,7 +74,7 @@ async function tryCredential(client: Client, credential: string, sameAs?: Me): P
 function signOnControl(client: Client, inNewTab: boolean, complaint = ""): HTMLElement {
   const label = "Sign in with your firm's account";
   const says = h("p", { class: "complaint", role: "alert" }, complaint);
-  const go = () => goToProvider(client, false).catch((error) => (says.textContent = error.message));
+  const go = () => void goToProvider(client, false).catch((error) => (says.textContent = error.message));
   const onclick = inNewTab ? () => open("/", "_blank", "noopener") : go;
   return h("div", { class: "sign-on" }, h("button", { class: "primary", type: "button", onclick }, label), says);
 }

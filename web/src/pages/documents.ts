@@ -2,7 +2,7 @@ import { isFinal, type Listed } from "../client";
 import { draftedDocuments } from "../editor/drafts";
 import { displayName, mayEdit, signOut, type Visit } from "./connect";
 import { h } from "./dom";
-import { showPage } from "./frame";
+import { goTo, showPage } from "./frame";
 import { staleNote } from "./stale";
 import { chooseWordFile } from "./word-files";
 import { number, slug, toTitle, when } from "./words";
@@ -24,7 +24,7 @@ export async function showDocuments(visit: Visit): Promise<void> {
   const list = h("ul", { class: "documents" });
   const search = h("input", { type: "search", placeholder: "Search titles", "aria-label": "Search titles" });
   const order = h("select", { "aria-label": "Sort by" }, ...Object.keys(orders).map((name) => h("option", {}, name)));
-  const more = h("button", { hidden: true, onclick: () => draw(list.childElementCount + rowsAtOnce) }, "Show more");
+  const more = h("button", { hidden: true, "data-repeats": true, onclick: () => draw(list.childElementCount + rowsAtOnce) }, "Show more");
   const note = h("p", { class: "lede", role: "status" });
   const stale = staleNote();
   let docs: Listed[] = [];
@@ -69,6 +69,7 @@ export async function showDocuments(visit: Visit): Promise<void> {
   const mayCreate = mayEdit(me) && !me.suggest_only;
   const content = [account, mayCreate && creator(visit), h("div", { class: "row" }, search, order), stale.dom, list, more, note];
   showPage("Documents · Quillmesh", h("div", { class: "narrow" }, h("h1", {}, "Documents"), ...content));
+  addEventListener("pageshow", (event) => event.persisted && location.reload()); // Create would still be at work.
   await load();
 }
 
@@ -89,7 +90,7 @@ function creator(visit: Visit): HTMLElement {
       const name = await freeName(visit, slug(input.value).slice(0, 120) || "document");
       await client.create(name);
       await client.setTitle(name, toTitle(input.value), me.secure ? undefined : displayName(me));
-      location.assign(`/d/${name}`);
+      await goTo(`/d/${name}`);
     } catch (error) {
       input.setCustomValidity((error as Error).message);
       input.reportValidity();

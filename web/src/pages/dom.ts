@@ -3,9 +3,24 @@
 export type Child = Node | string | false | undefined;
 type Attributes = Record<string, string | number | boolean | undefined | ((event: never) => unknown)>;
 
+/** Until the promise that a handler returns has settled, a second press does nothing. A form may be sent again with other values. */
+function onceAtATime(handle: (event: never) => unknown): EventListener {
+  const underWay = new Set<string>();
+  return (event) => {
+    const fields = event.currentTarget instanceof HTMLFormElement ? [...event.currentTarget.elements] : [];
+    const values = JSON.stringify(fields.map((field) => (field as HTMLInputElement).value));
+    if (underWay.has(values)) return event.preventDefault();
+    const work = handle(event as never);
+    if (!(work instanceof Promise)) return;
+    underWay.add(values);
+    void work.finally(() => underWay.delete(values));
+  };
+}
+
 function fill<E extends HTMLElement | SVGElement>(element: E, attributes: Attributes, children: Child[]): E {
   for (const [name, value] of Object.entries(attributes)) {
-    if (typeof value === "function") element.addEventListener(name.slice(2), value as EventListener);
+    const waits = (name === "onclick" || name === "onsubmit") && !attributes["data-repeats"];
+    if (typeof value === "function") element.addEventListener(name.slice(2), waits ? onceAtATime(value) : (value as EventListener));
     else if (name === "style") element.style.cssText = String(value);
     else if (value !== undefined && value !== false) element.setAttribute(name, value === true ? "" : String(value));
   }

@@ -23,12 +23,15 @@ import type { Change } from "../sync/change";
 import type { Overlap } from "../sync/overlap";
 import { type Layout, TextView } from "../view/text-view";
 import { chooseName, displayName, mayChangeText, mayEdit, signIn, type Visit, whoAmI } from "./connect";
+import { drawCurtain } from "./curtain";
 import { h } from "./dom";
-import { brand, showPage, showUnderNotice } from "./frame";
+import { brand, showUnderNotice } from "./frame";
 import { shareButton } from "./sharing";
 
 /** A little longer than a held key takes to start repeating. */
 const deletionRunMs = 600;
+
+const isBarred = (error: unknown): error is Error => isFinal(error) && [403, 404].includes(error.status);
 
 export async function showEditor(visit: Visit, doc: string): Promise<void> {
   const styles = visit.client.call<Styles>(`/v1/docs/${doc}/styles`).catch(() => noStyles);
@@ -52,7 +55,8 @@ class EditorPage implements Host {
   private title: Title;
   private setAside: SetAsidePanel;
   private versions: Versions;
-  private signingIn = false;
+  /** The contract is behind a curtain. */
+  private isShutOut = false;
   /** The latest refusal after which the person's rights were looked up. */
   private lookedInto?: Error;
   /** When the last key was pressed, if all it did was delete. */
@@ -68,7 +72,8 @@ class EditorPage implements Host {
     this.view = new TextView(opened.sync.view(), mayEdit(visit.me), layout, (changes) => this.typed(changes));
     this.view.onSelect(() => opened.sync.select(this.view.selectedRanges[0]));
     this.editor = new EditorContext(this.view, this.session);
-    this.structure = new StructureTools(this.editor, visit, () => this.review.flush());
+    const conflicts = () => this.review.conflicts;
+    this.structure = new StructureTools(this.editor, visit, () => this.review.flush(), conflicts);
     this.find = new Find(this.editor, this.structure);
     this.review = new ReviewTools(this.editor, visit, (changes) => this.noteKey(changes));
     this.title = new Title(this.editor, mayChangeText(visit.me));
@@ -106,7 +111,8 @@ class EditorPage implements Host {
     editor.every(410, () => this.outline.refresh());
     setInterval(() => document.hidden || this.authors.refresh(), 530);
     addEventListener("pagehide", () => leave(doc, this.opened));
-    addEventListener("pageshow", (event) => event.persisted && location.reload()); // Another tab may have taken the draft.
+    // Another tab may have taken the draft, and the person may have signed out.
+    addEventListener("pageshow", (event) => event.persisted && (drawCurtain("Quillmesh"), location.reload()));
     addEventListener("beforeunload", (event) => this.hasUnstored && event.preventDefault());
     this.otherTabs.start();
     session.run().catch((error) => this.fail(error));
@@ -191,37 +197,48 @@ class EditorPage implements Host {
   private watchSession(): void {
     this.otherTabs.exchange(this.hasUnstored);
     this.indicator.refresh();
-    void this.followRights();
-    if (!this.session.signedOut || this.signingIn) return;
-    this.signingIn = true;
-    void signIn(this.visit.client, this.visit.me).then(() => {
-      this.session.refusal = undefined;
-      this.signingIn = false;
-      this.view.focus();
-    });
+    if (this.isShutOut) return;
+    void (this.session.signedOut ? this.signInAgain() : this.followRights());
+  }
+
+  /** Nobody can say yet whether the person will be let in again, so the page is hidden but loses nothing. */
+  private async signInAgain(): Promise<void> {
+    this.isShutOut = true;
+    const bringBack = drawCurtain("Sign in · Quillmesh");
+    await signIn(this.visit.client, this.visit.me);
+    const bar = await this.findBar();
+    this.session.refusal = undefined;
+    if (bar) return this.shutOut(bar);
+    this.isShutOut = false;
+    bringBack();
+    if (document.activeElement?.matches("body, .ProseMirror")) this.view.focus();
   }
 
   /** A page shows no more than its person may now read, and no typing that they may no longer save. */
   private async followRights(): Promise<void> {
-    const { session, visit, doc } = this;
-    const isBarred = (error: unknown): error is Error => isFinal(error) && [403, 404].includes(error.status);
+    const { session, visit } = this;
     if (session.refusal === this.lookedInto || !isBarred(session.refusal)) return;
     this.lookedInto = session.refusal;
-    const reading = await visit.client.read(doc, { to: 0 }).catch((error: unknown) => error);
-    if (isBarred(reading)) {
-      session.close();
-      session.sync.lost = true; // If they are let in again, their typing waits for them to place it.
-      this.keep(session.sync.draft());
-      const kept = session.sync.unsaved && h("p", {}, "What you had typed and not yet saved is kept in this browser.");
-      return void showPage(
-        "Quillmesh",
-        h("h1", {}, "You can no longer open this document"),
-        h("p", { class: "lede" }, reading.message),
-        kept,
-      );
-    }
+    const bar = await this.findBar();
+    if (bar) return this.shutOut(bar);
     const me = await whoAmI(visit.client).catch(() => visit.me);
     if (mayChangeText(visit.me) && !mayChangeText(me) && !this.hasUnstored) location.reload();
+  }
+
+  /** Why the person may not read the document, if they may not. */
+  private async findBar(): Promise<Error | undefined> {
+    const reading = await this.visit.client.read(this.doc, { to: 0 }).catch((error: unknown) => error);
+    return isBarred(reading) ? reading : undefined;
+  }
+
+  private shutOut(why: Error): void {
+    const { session } = this;
+    this.isShutOut = true;
+    session.close();
+    session.sync.lost = true; // If they are let in again, their typing waits for them to place it.
+    this.keep(session.sync.draft());
+    const kept = session.sync.unsaved && h("p", {}, "What you had typed and not yet saved is kept in this browser.");
+    drawCurtain("Quillmesh", h("h1", {}, "You can no longer open this document"), h("p", { class: "lede" }, why.message), kept);
   }
 
   private addTools(): void {

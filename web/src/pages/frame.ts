@@ -30,6 +30,12 @@ export function tell(message: string): void {
   document.body.append(notice);
 }
 
+/** Never settles, so that the control which led there stays at work until the other page has come. */
+export function goTo(path: string): Promise<never> {
+  location.assign(path);
+  return new Promise(() => {});
+}
+
 /** Goes to another page, which shows the message. */
 export function goAndTell(path: string, message: string): void {
   sessionStorage.setItem("notice", message);
@@ -85,7 +91,11 @@ export function ask<T>(question: Question, accept: (answer: string) => T | Promi
       h("button", { class: !question.first && "primary" }, question.action),
     ];
     const form = h("form", { onsubmit }, h("h2", {}, question.title), h("p", {}, question.detail), question.first, ...fields);
-    const dialog: HTMLDialogElement = h("dialog", { class: "question", onclose: () => dialog.isConnected && dialog.showModal() }, form);
+    const dialog: HTMLDialogElement = h(
+      "dialog",
+      { class: "question asking", onclose: () => dialog.isConnected && dialog.showModal() },
+      form,
+    );
     question.signal?.addEventListener("abort", () => dialog.remove());
     document.body.append(dialog);
     dialog.showModal();

@@ -1,11 +1,9 @@
 import type { EditorContext } from "../editor/context";
 import type { Range } from "../view/positions";
 import { byPlace, type Kind, type Mark, moveMark } from "./marks";
-import { contentOf, Nearby } from "./nearby";
+import { type Answered, contentOf, Nearby } from "./nearby";
 
 const allKinds: Kind[] = ["suggestions", "comments", "conflicts"];
-/** How long something that was decided from here is hidden, while the lists may still have it. */
-const decidedMs = 10_000;
 
 /** The place before every mark. */
 export const start = { from: -1, key: "" };
@@ -20,10 +18,11 @@ export class Board {
   /** Whether resolved comments, and the rewrites that lost to a rival, are shown. */
   private closedShown = false;
   private lists: Nearby[];
-  private decided = new Set<string>();
+  /** What was decided from here. A list may still have it, for as long as its site is behind. */
+  private decided = new Map<string, { kind: Kind; at: number }>();
   private activeMark?: Mark;
-  /** Whether the active mark is from a search, and no list has caught up with it yet. */
-  private sought = false;
+  /** When a search found the active mark, unless its list has been asked about its place since. */
+  private soughtAt?: number;
 
   constructor(
     private editor: EditorContext,
@@ -31,7 +30,7 @@ export class Board {
     private changed: () => void,
     private hasUntracked: () => boolean,
   ) {
-    this.lists = allKinds.map((kind) => new Nearby(editor, kind, () => this.listChanged(kind)));
+    this.lists = allKinds.map((kind) => new Nearby(editor, kind, (answered) => this.listAnswered(kind, answered)));
     this.showClosed = false;
     editor.view.follow((changes) => this.activeMark && moveMark(this.activeMark, changes));
     editor.every(150, () => this.lists.forEach((list) => void list.refresh()));
@@ -40,7 +39,7 @@ export class Board {
   /** In the order of the text. */
   get marks(): Mark[] {
     const listed = this.lists.flatMap((list) => list.marks);
-    const unlisted = this.sought && this.activeMark && !listed.some(({ key }) => key === this.activeMark!.key) ? [this.activeMark] : [];
+    const unlisted = this.soughtAt !== undefined && !listed.some(({ key }) => key === this.active) ? [this.activeMark!] : [];
     return [...listed, ...unlisted].filter((mark) => this.shows(mark)).sort(byPlace);
   }
 
@@ -61,14 +60,14 @@ export class Board {
 
   /** A card keeps the mark from which it was drawn, whose version and offsets may be long out of date. */
   latest<M extends Mark>(mark: M): M {
-    return (this.marks.find(({ key }) => key === mark.key) as M | undefined) ?? mark;
+    return ((this.listed(mark.key) ?? this.marks.find(({ key }) => key === mark.key)) as M | undefined) ?? mark;
   }
 
   activate(key?: string): void {
     if (key === this.active) return;
     const mark = this.marks.find((other) => other.key === key);
     this.activeMark = mark && { ...mark };
-    this.sought = false;
+    this.soughtAt = undefined;
     this.changed();
   }
 
@@ -82,9 +81,7 @@ export class Board {
 
   /** Hides what the cluster has confirmed as decided, settled or resolved, ahead of the lists. */
   hide(mark: Mark): void {
-    const key = decidedAs(mark);
-    if (mark.kind !== "comments" || !this.closedShown) this.decided.add(key);
-    setTimeout(() => (this.decided.delete(key), this.changed()), decidedMs);
+    if (mark.kind !== "comments" || !this.closedShown) this.decided.set(decidedAs(mark), { kind: mark.kind, at: performance.now() });
     for (const list of this.lists) list.askWithin(0);
     this.changed();
   }
@@ -104,12 +101,18 @@ export class Board {
       const marks = found.filter((mark) => mark !== undefined).sort(byPlace);
       const mark = marks.at(direction > 0 ? 0 : -1);
       if (!mark) continue;
-      [this.activeMark, this.sought] = [mark, true];
+      [this.activeMark, this.soughtAt] = [mark, performance.now()];
       this.editor.view.select(mark.from, mark.from, "center");
+      for (const list of lists) if (list.kind === mark.kind) list.askWithin(0);
       this.changed();
       return mark;
     }
     return undefined;
+  }
+
+  /** Also one that is not shown. */
+  private listed(key: string): Mark | undefined {
+    return this.lists.flatMap((list) => list.marks).find((mark) => mark.key === key);
   }
 
   private place(): Pick<Mark, "from" | "key"> {
@@ -118,12 +121,21 @@ export class Board {
 
   private shows(mark: Mark): boolean {
     const resolved = mark.kind === "comments" && mark.item.resolved;
-    return (this.closedShown || !resolved) && !(this.decided.size > 0 && this.decided.has(decidedAs(mark))) && !this.isHidden(mark);
+    if (resolved) return this.closedShown;
+    return !(this.decided.size > 0 && this.decided.has(decidedAs(mark))) && !this.isHidden(mark);
   }
 
-  private listChanged(kind: Kind): void {
-    const listed = this.lists.flatMap((list) => list.marks).find(({ key }) => key === this.active);
-    if (listed && listed.kind === kind) [this.activeMark, this.sought] = [{ ...listed }, false];
-    this.changed();
+  /** The list has the last word: on what a search found, and on a comment, which unlike the rest can be opened again. */
+  private listAnswered(kind: Kind, { differs, askedAt, hasNews, range }: Answered): void {
+    const { activeMark, soughtAt, decided } = this;
+    const hidden = decided.size;
+    if (kind === "comments" && hasNews) for (const [key, made] of decided) if (made.kind === kind && made.at < askedAt) decided.delete(key);
+    if (activeMark?.kind === kind) {
+      const listed = this.listed(activeMark.key);
+      const wouldBeListed = askedAt > (soughtAt ?? Infinity) && range.from <= activeMark.from && activeMark.from <= range.to;
+      if (listed) this.activeMark = { ...listed };
+      if (listed || wouldBeListed) this.soughtAt = undefined;
+    }
+    if (differs || decided.size !== hidden || this.soughtAt !== soughtAt) this.changed();
   }
 }

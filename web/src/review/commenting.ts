@@ -77,10 +77,12 @@ export class Commenting {
     this.form.focus();
   }
 
-  reply({ item }: CommentMark, text: string, external: boolean): void {
+  /** Returns its ID. */
+  reply({ item }: CommentMark, text: string, external: boolean): string {
     const { client, author } = this.editor.session;
-    const body = { reply_to: item.id, text, external, author };
-    void this.outbox.send({ route: "comments", id: client.nextID(), body, about: clip(item.text, 400), typed: text });
+    const [id, body] = [client.nextID(), { reply_to: item.id, text, external, author }];
+    void this.outbox.send({ route: "comments", id, body, about: clip(item.text, 400), typed: text });
+    return id;
   }
 
   private hasLostItsWords(): boolean {

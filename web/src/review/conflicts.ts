@@ -29,7 +29,7 @@ export class ConflictDialog {
     private source: ConflictSource,
     mark: ConflictMark,
   ) {
-    const step = (label: string, direction: 1 | -1) => h("button", { onclick: () => this.step(direction) }, label);
+    const step = (label: string, direction: 1 | -1) => h("button", { "data-repeats": true, onclick: () => this.step(direction) }, label);
     this.dialog = openDialog("Conflict", this.status, [step("Previous", -1), step("Next", 1)], this.body);
     void this.attempt(() => this.show(mark));
   }

@@ -108,6 +108,11 @@ export class ReviewTools {
     return this.outbox.waiting;
   }
 
+  /** Those near the screen. */
+  get conflicts(): ConflictMark[] {
+    return this.board.marks.filter((mark) => mark.kind === "conflicts");
+  }
+
   /** Goes to the first thing to review. */
   async begin(): Promise<void> {
     await this.untracked.refresh();
@@ -141,6 +146,8 @@ export class ReviewTools {
     const { board, modeButton } = this;
     const { view } = this.editor;
     const button = (label: string, title: string, onclick: () => void) => h("button", { class: "tab", title, onclick }, label);
+    const step = (label: string, title: string, direction: 1 | -1) =>
+      h("button", { class: "tab", title, "data-repeats": true, onclick: () => this.step(direction) }, label);
     const flip = (work: () => void) => () => (work(), this.redraw());
     const show = menu("Show", () => ({
       [this.margin.dom.hidden ? "Show the margin" : "Hide the margin"]: flip(() => {
@@ -157,8 +164,8 @@ export class ReviewTools {
     this.untracked.dom.onclick = () => void this.step(1, start);
     this.bar.append(
       this.untracked.dom,
-      button("Previous", "The suggestion, comment or conflict before (Shift-F8)", () => this.step(-1)),
-      button("Next", "The next suggestion, comment or conflict (F8)", () => this.step(1)),
+      step("Previous", "The suggestion, comment or conflict before (Shift-F8)", -1),
+      step("Next", "The next suggestion, comment or conflict (F8)", 1),
       button("By author", "Accept or reject all of an author's suggestions", () => showByAuthor(this.review(), this.mayDecide)),
       button("Conflicts", "Step through the places where changes met", () => this.stepToConflict()),
       show,
@@ -279,7 +286,8 @@ export class ReviewTools {
     const { board, commenting } = this;
     this.placing = false;
     const { marks } = board;
-    const notes = [...marks, ...this.threads.inUse(marks)].sort(byPlace).map((mark): Note => {
+    const inUse = this.threads.inUse(marks).map((mark) => board.latest(mark));
+    const notes = [...marks, ...inUse].sort(byPlace).map((mark): Note => {
       const content = () => `${wordsOf(mark, marks)} ${contentOf(mark)}`;
       return { key: mark.key, position: mark.from, end: mark.to, content, draw: () => this.cards.draw(mark) };
     });

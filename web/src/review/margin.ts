@@ -55,12 +55,11 @@ export class Margin {
     const { from, to } = view.visible;
     const held = notes.find(({ key }) => this.card(key)?.contains(document.activeElement))?.key;
     const near = notes.filter(({ key, position }) => key === active || key === held || (from - 200 <= position && position <= to + 200));
-    const activeIndex = near.findIndex(({ key, position }) => key === active && position <= to);
-    const start = Math.max(0, activeIndex - mostCards / 4);
-    return near
-      .filter(({ key }, i) => key === active || key === held || (start <= i && i < start + mostCards))
+    const inSight = near
       .map((note) => ({ note, top: (view.coordsAt(note.position)?.top ?? (note.position < from ? -1e6 : 1e6)) - screen.top - 10 }))
       .filter(({ note, top }) => note.key === held || (top < screen.height && (top > -40 || (note.key === active && note.end > from))));
+    const start = Math.max(0, inSight.findIndex(({ note }) => note.key === active) - mostCards / 4);
+    return inSight.filter(({ note: { key } }, i) => key === active || key === held || (start <= i && i < start + mostCards));
   }
 
   private replaceCards(notes: Note[], active?: string): HTMLElement[] {

@@ -18,6 +18,16 @@ const seekingMs = 20_000;
 
 type Answer = Partial<Record<Kind, Mark["item"][] | null>> & { version: string; next?: string };
 
+/** What is known of an answer, once the list has taken it in. */
+export interface Answered {
+  differs: boolean;
+  askedAt: number;
+  /** The stream had told of a change to this list since the answer before. */
+  hasNews: boolean;
+  /** It has every mark that begins here. */
+  range: Range;
+}
+
 /** Keeps one list's items around the screen, by asking the cluster when they may have changed. */
 export class Nearby {
   marks: Mark[] = [];
@@ -32,11 +42,12 @@ export class Nearby {
   private busy = false;
   /** The person has typed here. An answer has that only once it is saved. */
   private awaitsTyping = false;
+  private hasNews = false;
 
   constructor(
     private editor: EditorContext,
     readonly kind: Kind,
-    private changed: () => void,
+    private answered: (answered: Answered) => void,
   ) {
     editor.view.follow((changes, own) => this.follow(changes, own));
     editor.onEdits((edits) => this.hear(edits));
@@ -56,7 +67,10 @@ export class Nearby {
     this.askedAt = performance.now();
     this.dueMs = Infinity;
     this.range = { from: top ?? Math.max(0, viewport.from - marginUnits), to: Math.min(text.length, viewport.to + marginUnits) };
+    const { askedAt, hasNews } = this;
+    this.hasNews = false;
     const page = await this.read(this.range);
+    this.hasNews ||= hasNews && !page;
     setTimeout(() => (this.busy = false), page ? 0 : 1000);
     if (!page) return this.askWithin(0);
 
@@ -65,7 +79,8 @@ export class Nearby {
     const known = new Set(this.marks.map(({ key }) => key));
     if (this.kind === "suggestions" && page.marks.some(({ key }) => !known.has(key))) this.editor.suggestedNearby();
     this.marks = page.marks;
-    if (differs) this.changed();
+    const to = page.next ? (page.marks.at(-1)?.from ?? 0) - 1 : this.range.to;
+    this.answered({ differs, askedAt, hasNews, range: { from: this.range.from, to } });
   }
 
   /** The wanted mark that comes next after a place, or before it, anywhere in the document. */
@@ -114,7 +129,9 @@ export class Nearby {
     const { kind } = this;
     if (this.awaitsTyping) this.askWithin(editedMs);
     this.awaitsTyping &&= !this.editor.session.sync.settled;
-    if (edits.some((edit) => isCatchUp(edit) || (kind !== "conflicts" && edit[kind]))) this.askWithin(urgentMs);
+    const isNews = edits.some((edit) => isCatchUp(edit) || (kind !== "conflicts" && edit[kind]));
+    this.hasNews ||= isNews;
+    if (isNews) this.askWithin(urgentMs);
     // Two deletions of the same words conflict, though the second changes nothing.
     else if (kind === "conflicts") this.askWithin(routineMs);
     // An undo, a paste or a restore may bring back a comment with its words.

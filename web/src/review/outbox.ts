@@ -1,5 +1,7 @@
 import { type Ack, type Held, isFinal, type Me, type Patch, type Session, type StructureOperation } from "../client";
 import { pause } from "../client/client";
+import type { Query } from "../client/link";
+import { idInPath } from "../client/path";
 import { claim, loadDraft, outboxKey, outboxKeys, storeDraft } from "../editor/drafts";
 import type { Change } from "../sync/change";
 import { partsOf, type Pasted } from "./pasted";
@@ -16,6 +18,8 @@ export interface Outgoing {
   /** A decision's own route, such as `suggestions/ID/accept`. */
   path?: string;
   method?: "PATCH" | "DELETE";
+  /** Of a decision that has no body. */
+  query?: Query;
   /** A comment goes to the other side. */
   external?: boolean;
   id: string;
@@ -43,7 +47,7 @@ export interface Outgoing {
 }
 
 /** Accepts, rejects, resolves, reopens, counters, settles, amends or deletes something. Each is safe to repeat, however much later. */
-export type Decision = Required<Pick<Outgoing, "path" | "about" | "typed">> & Pick<Outgoing, "body" | "method">;
+export type Decision = Required<Pick<Outgoing, "path" | "about" | "typed">> & Pick<Outgoing, "body" | "method" | "query">;
 
 /**
  * Keeps suggestions, comments and decisions in the browser until they are on two sites' disks, and sends them in order, each once.
@@ -104,8 +108,12 @@ export class Outbox {
     item.isFixed = true;
     this.known.add(nameOf(item));
     this.keep(item);
-    this.queue = this.queue.then(() => this.deliver(item));
-    if (item.path) this.decided.set(subjectOf(item.path), this.queue);
+    // A reply reopens its thread, so it must not overtake a resolution, nor be overtaken by one.
+    const thread = (item.body as { reply_to?: string } | undefined)?.reply_to;
+    const path = thread === undefined ? item.path : `comments/${idInPath(thread)}`;
+    const earlier = thread === undefined ? undefined : this.decided.get(subjectOf(path!));
+    this.queue = Promise.all([this.queue, earlier?.catch(() => {})]).then(() => this.deliver(item));
+    if (path) this.decided.set(subjectOf(path), this.queue);
     return this.queue;
   }
 
@@ -243,7 +251,7 @@ export class Outbox {
         method: method ?? "POST",
         ...(body
           ? { body: { ...body, id, author } }
-          : { query: { author, key: path.startsWith("comments/") && !method ? id : undefined } }),
+          : { query: { ...item.query, author, key: path.startsWith("comments/") && !method ? id : undefined } }),
       }));
     const ignoring = (status: number[]) => (error: unknown) => {
       if (!isFinal(error) || !status.includes(error.status)) throw error;

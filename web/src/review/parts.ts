@@ -29,10 +29,10 @@ export function replacement(old: string, now: string, longest = 20_000): Child[]
 /** A button that says `busy` until its work is done, and tells the person if that fails. */
 export function action(label: string, busy: string, work: () => Promise<unknown>, primary = false): HTMLElement {
   const onclick = async () => {
-    if (button.parentElement?.querySelector("[aria-disabled]")) return;
-    [button.textContent, button.ariaDisabled] = [busy, "true"];
+    if (button.parentElement?.querySelector("[aria-busy]")) return;
+    [button.textContent, button.ariaBusy, button.ariaDisabled] = [busy, "true", "true"];
     await work().catch((error) => tell(sentence(error.message)));
-    [button.textContent, button.ariaDisabled] = [label, null];
+    [button.textContent, button.ariaBusy, button.ariaDisabled] = [label, null, null];
   };
   const button: HTMLElement = h("button", { class: primary && "primary", onclick }, label);
   return button;

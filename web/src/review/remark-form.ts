@@ -30,6 +30,8 @@ export class RemarkForm<About = never> {
 
   private box: HTMLTextAreaElement;
   private shared = h("input", { type: "checkbox" });
+  /** The box has the focus only because something was sent from it. */
+  private isDone = false;
   private choice = h("label", {}, this.shared, "Show to the other side");
 
   constructor(
@@ -55,6 +57,7 @@ export class RemarkForm<About = never> {
     this.mayShare = !!mayShare;
     box.oninput = () =>
       box.value ? sessionStorage.setItem(key, JSON.stringify({ text: box.value, about: about?.() })) : sessionStorage.removeItem(key);
+    box.onfocus = () => (this.isDone = false);
     box.onkeydown = (event) => void (event.key === "Enter" && (event.ctrlKey || event.metaKey) && this.dom.requestSubmit());
   }
 
@@ -65,7 +68,13 @@ export class RemarkForm<About = never> {
   }
 
   get isInUse(): boolean {
-    return this.box.value !== "" || document.activeElement === this.box;
+    return this.box.value !== "" || (document.activeElement === this.box && !this.isDone);
+  }
+
+  /** Sends what has been typed, if anything, and leaves the box. */
+  sendAnyWords(): void {
+    if (this.box.value !== "") this.dom.requestSubmit();
+    if (document.activeElement === this.box) this.dom.closest<HTMLElement>(".card")?.focus({ preventScroll: true });
   }
 
   /** `words` fill the box, unless it has a draft. */
@@ -75,7 +84,7 @@ export class RemarkForm<About = never> {
   }
 
   private clear(): void {
-    [this.box.value, this.shared.checked] = ["", false];
+    [this.box.value, this.shared.checked, this.isDone] = ["", false, true];
     sessionStorage.removeItem(this.key);
   }
 }

@@ -18,13 +18,16 @@ interface Actions {
   decide(decision: Decision): Promise<void>;
   /** Is told that the cluster has confirmed that a comment is resolved or deleted. */
   done(mark: Mark): void;
-  reply(mark: CommentMark, text: string, external: boolean): void;
+  /** Returns its ID. */
+  reply(mark: CommentMark, text: string, external: boolean): string;
 }
 
 /** The boxes of one comment. They outlast its card, which is drawn again whenever the thread changes. */
 interface Boxes {
   mark: CommentMark;
   reply: RemarkForm;
+  /** The IDs of the replies that were sent from it, and that the card does not have yet. */
+  sent: Set<string>;
   /** Those in which remarks are being reworded, by their IDs. */
   rewording: Map<string, RemarkForm>;
 }
@@ -51,9 +54,16 @@ export class Threads {
     const { item } = mark;
     const boxes = this.boxesOf(mark);
     const resolve = async () => {
-      await actions.decide({ path: `comments/${idInPath(item.id)}/resolve`, about: clip(item.text, 400), typed: "to resolve it" });
+      boxes.reply.sendAnyWords();
+      const query = { replies: (item.replies?.length ?? 0) + boxes.sent.size };
+      const decision = { path: `comments/${idInPath(item.id)}/resolve`, query, about: clip(item.text, 400), typed: "to resolve it" };
+      await actions.decide(decision).catch((error) => {
+        throw isFinal(error) && error.code === "changed" ? new Error("Someone has just replied. Read that, and resolve it again.") : error;
+      });
       actions.done(mark);
     };
+    // If the box lost the focus it would shrink, and the button would move before the click is over.
+    const onmousedown = (event: Event) => event.preventDefault();
     const reopen = () =>
       actions.decide({ path: `comments/${idInPath(item.id)}/reopen`, about: clip(item.text, 400), typed: "to reopen it" });
     const words = wordsOf(mark, actions.marks());
@@ -68,17 +78,19 @@ export class Threads {
       item.resolved && h("p", { class: "reason" }, item.resolved_by ? `Resolved by ${authorName(item.resolved_by)}` : "Resolved"),
       item.resolved && actions.mayComment && h("div", { class: "row" }, action("Reopen", "Saving…", reopen)),
       (open || boxes.reply.isInUse) && boxes.reply.dom,
-      open && h("div", { class: "row resolve" }, action("Resolve", "Saving…", resolve)),
+      open && h("div", { class: "row resolve", onmousedown }, action("Resolve", "Saving…", resolve)),
     );
   }
 
   private boxesOf(mark: CommentMark): Boxes {
-    const send = (text: string, external: boolean) => this.actions.reply(mark, text, external);
-    const boxes = this.boxes.get(mark.key) ?? {
+    const send = (text: string, external: boolean) => void boxes.sent.add(this.actions.reply(mark, text, external));
+    const boxes: Boxes = this.boxes.get(mark.key) ?? {
       mark,
       reply: new RemarkForm("Reply", draftKey(this.editor, mark.key), { send }),
+      sent: new Set(),
       rewording: new Map(),
     };
+    for (const { id } of mark.item.replies ?? []) boxes.sent.delete(id);
     [boxes.mark, boxes.reply.mayShare] = [mark, mark.item.external];
     this.boxes.set(mark.key, boxes);
     return boxes;
