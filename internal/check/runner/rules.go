@@ -61,9 +61,9 @@ var declared = []rule{
 	these(shared(0.5, 6), `SlowBackupKeepsNoErasedText`, `OneOfTwoContentsUnderAnID`, `ARetiredSiteEndsTheWait`, `ALoweredLimitBindsOnADate`,
 		`^plain internal/check/spending .*(Midnight|ADayThatEnded|YesterdaysLeftover|MintsNoTokens|429AfterARaise)`),
 	// Long tests that judge only answers.
-	these(shared(1, 6), `^plain internal/check/conformance .*(GivenUp|AnEmptyRevert|ARepeatedDecision|TestBugARevert|TooOld)`,
+	these(shared(1, 6), `^plain internal/check/conformance .*(GivenUp|AnEmptyRevert|ARepeatedDecision|TooOld)`,
 		`ShutOutUserStaysOut`, `ADocumentLoadsFromADiskOfAnEarlierBuild`),
-	these(shared(2, 6), `^plain internal/check/conformance .*(AfterAnUpgrade|AnUpgradeKeeps|ChangesOfFormat8|AnOldSuggestionIsOutdated|ConvertedCopies)`),
+	these(shared(2, 6), `^plain internal/check/conformance .*(AfterAnUpgrade|AnUpgradeKeeps|ChangesOfFormat8|AnOldSuggestionConflictsOnly|ConvertedCopies)`),
 
 	// Short tests whose clusters are under load.
 	these(shared(3, 2), `^race internal/check/(verify|verify/calls|verify/reviews|attack|bench) `),

@@ -25,3 +25,10 @@ func TestALargeReadDoesNotWaitBehindAllOfAnotherNames(t *testing.T) {
 		}
 	})
 }
+
+// A replay keeps its turn for minutes, and a small node has only one turn in each queue.
+func TestReplaysOfOldVersionsTakeNoTurnsFromLargeReads(t *testing.T) {
+	if Replayers.queue == Renderers.queue {
+		t.Error("they share one queue")
+	}
+}
