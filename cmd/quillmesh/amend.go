@@ -14,7 +14,8 @@ func init() {
 	var change client.Amendment
 	var external, internal bool
 	command := &cobra.Command{
-		Use: "amend-comment DOC ID", Short: "Reword or share your own comment or reply, or make anyone's internal", Args: cobra.ExactArgs(2),
+		Use: "amend-comment DOC ID", Args: cobra.ExactArgs(2),
+		Short: "Reword or share your own comment or reply, or make anyone's internal",
 	}
 	flags := addClientCommand(command, usualTimeout, func(ctx context.Context, c *client.Client, args []string) (err error) {
 		if external || internal {
@@ -36,7 +37,8 @@ func init() {
 	command.MarkFlagsMutuallyExclusive("external", "internal")
 
 	addClientCommand(&cobra.Command{
-		Use: "delete-comment DOC ID", Short: "Delete your own or an agent's reply, or such a comment with its replies", Args: cobra.ExactArgs(2),
+		Use: "delete-comment DOC ID", Args: cobra.ExactArgs(2),
+		Short: "Delete your own or an agent's reply, or such a comment with its replies",
 	}, usualTimeout, func(ctx context.Context, c *client.Client, args []string) error {
 		return c.DeleteComment(ctx, args[0], args[1])
 	})

@@ -139,9 +139,11 @@ func (f *folderImport) importFile(ctx context.Context, path string) error {
 	return nil
 }
 
-// find looks for a file's document under each name that a run may have given it. If there is none, it returns the name to give it now.
+// find looks for a file's document under each name that a run may have given it. If there is none, it returns the name
+// to give it now.
 func (f *folderImport) find(ctx context.Context, path string, file []byte) (doc string, found client.Summary, err error) {
-	for _, doc = range slices.Compact([]string{formerNameOfImport(f.prefix, path, file), nameOfImport(f.prefix, path, file)}) {
+	names := []string{formerNameOfImport(f.prefix, path, file), nameOfImport(f.prefix, path, file)}
+	for _, doc = range slices.Compact(names) {
 		asked := time.Now()
 		found, err = f.client.Describe(ctx, doc)
 		f.pace.note(time.Since(asked))

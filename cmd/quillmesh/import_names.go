@@ -14,8 +14,8 @@ import (
 
 // The name that a file is given must never change, or a run that is resumed would import everything again.
 
-// nameOfImport is the same on a system that stores a letter and its accent apart. Each folder is one step of it, between dots,
-// so that a wall or a scope can name that folder.
+// nameOfImport is the same on a system that stores a letter and its accent apart. Each folder is one step of it,
+// between dots, so that a wall or a scope can name that folder.
 func nameOfImport(prefix, path string, file []byte) string {
 	path = norm.NFC.String(filepath.ToSlash(path))
 	steps := strings.Split(withoutExtension(path), "/")
@@ -73,7 +73,8 @@ func cutTo(text string, bytes int) string {
 	return strings.ToValidUTF8(text[:min(len(text), bytes)], "")
 }
 
-// titleOfImport is the file's name, and then the folders that the document's name cannot spell, so that a search finds them.
+// titleOfImport is the file's name, and then the folders that the document's name cannot spell, so that a search finds
+// them.
 func titleOfImport(path string) string {
 	const longestTitle, longestFolders = 240, 160
 	path = strings.Join(strings.FieldsFunc(norm.NFC.String(filepath.ToSlash(path)), unicode.IsControl), " ")

@@ -219,7 +219,8 @@ func reportLiveHeap() {
 func reportExpiry(keys *auth.Keys) {
 	if keys != nil {
 		promauto.NewGauge(prometheus.GaugeOpts{
-			Name: "quillmesh_certificate_expiry_timestamp_seconds", Help: "When the first of this node's certificates ends, the operator's included.",
+			Name: "quillmesh_certificate_expiry_timestamp_seconds",
+			Help: "When the first of this node's certificates ends, the operator's included.",
 		}).Set(float64(keys.Expires.Unix()))
 	}
 }

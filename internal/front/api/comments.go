@@ -25,7 +25,8 @@ type commentAnswer struct {
 	Duplicate bool   `json:"duplicate"`
 }
 
-var errAgentShares = problem.New(problem.Forbidden, "only a person can let a comment go to the other side: leave external out")
+var errAgentShares = problem.New(problem.Forbidden,
+	"only a person can let a comment go to the other side: leave external out")
 
 func (s *server) comment(c *call) error {
 	var request commentRequest

@@ -9,8 +9,9 @@ import (
 	"quillmesh.dev/quillmesh/internal/front/conns"
 )
 
-// A download is an answer whose length is not known when it begins. A proxy may speak HTTP/1.0 to the node, in which such an
-// answer ends when its connection closes. So a download shows its own end, and one that breaks off resets its connection.
+// A download is an answer whose length is not known when it begins. A proxy may speak HTTP/1.0 to the node, in which
+// such an answer ends when its connection closes. So a download shows its own end, and one that breaks off resets its
+// connection.
 
 // endMarkHeader gives the line with which a whole download ends, if the request asked for one.
 const endMarkHeader = "Quillmesh-End-Mark"

@@ -11,8 +11,8 @@ import (
 	"testing"
 )
 
-// variants gives two copies of a body for each field that it may have, at any depth: one without that field, and one with it
-// as null. It is given what is known of the body, such as its type, and fields says the same of each field.
+// variants gives two copies of a body for each field that it may have, at any depth: one without that field, and one
+// with it as null. It is given what is known of the body, such as its type, and fields says the same of each field.
 func variants[S any](body any, known S, fields func(S) map[string]S) (pairs map[string][2]any) {
 	pairs = map[string][2]any{}
 	switch body := body.(type) {

@@ -39,7 +39,8 @@ func (c *call) fence() (f admin.Fence, err error) {
 	}
 	for etag := range strings.SplitSeq(strings.Join(lists, ","), ",") {
 		etag = strings.TrimSpace(etag)
-		// A proxy that compresses marks an ETag as weak, or appends "-gzip". Ours name a setting's version, which that does not change.
+		// A proxy that compresses marks an ETag as weak, or appends "-gzip". Ours name a setting's version, which that
+		// does not change.
 		opaque, opens := strings.CutPrefix(strings.TrimPrefix(etag, "W/"), `"`)
 		opaque, closes := strings.CutSuffix(opaque, `"`)
 		opaque = strings.TrimSuffix(opaque, "-gzip")

@@ -9,20 +9,21 @@ import (
 	"slices"
 )
 
-// An addition is a field that the gateway puts first in a chat completion. Many servers speak that API, and some refuse a field
-// that they do not know. Such a server is asked again without it.
+// An addition is a field that the gateway puts first in a chat completion. Many servers speak that API, and some refuse
+// a field that they do not know. Such a server is asked again without it.
 type addition struct {
 	field     string // as JSON, with its comma
 	refusedBy string // an error that has these words
 	forOpenAI bool   // OpenAI itself is sent it too
 }
 
-// storeNothing is needed because erasing a document cannot reach the provider. Without it, an account's settings decide.
+// storeNothing is needed because erasing a document cannot reach the provider. Without it, an account's settings
+// decide.
 var storeNothing = addition{field: `"store":false,`, refusedBy: "store", forOpenAI: true}
 
-// olderCap gives the cap under its older name too. Some servers know only that, and pass over the newer without a word, so that
-// the hold would bound nothing. OpenAI refuses a request with both, and a router may lead to either kind.
-// One that refuses both names, and speaks of the newer, knows that one.
+// olderCap gives the cap under its older name too. Some servers know only that, and pass over the newer without a word,
+// so that the hold would bound nothing. OpenAI refuses a request with both, and a router may lead to either kind. One
+// that refuses both names, and speaks of the newer, knows that one.
 func olderCap(tokens int64) addition {
 	return addition{field: fmt.Sprintf(`"max_tokens":%d,`, tokens), refusedBy: "max_completion_tokens"}
 }

@@ -93,8 +93,11 @@ func failureIn(data []byte) *failure {
 	return found
 }
 
-// unknownOutcomes are the types and codes of the errors that would come with 408, 502 or 504. The model may have gone on behind those.
-var unknownOutcomes = []string{"408", "502", "504", "timeout", "timeout_error", "request_timeout", "gateway_timeout", "bad_gateway"}
+// unknownOutcomes are the types and codes of the errors that would come with 408, 502 or 504. The model may have gone
+// on behind those.
+var unknownOutcomes = []string{
+	"408", "502", "504", "timeout", "timeout_error", "request_timeout", "gateway_timeout", "bad_gateway",
+}
 
 // lateCodes are given for what a model has written, of which the answer then shows nothing.
 var lateCodes = []string{"tool_use_failed", "json_validate_failed"}

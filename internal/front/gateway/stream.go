@@ -106,12 +106,14 @@ func (c *call) relayStream(a *agent, response *http.Response, giveUp func()) err
 	return a.finish()
 }
 
-// errChargedInFull ends a stream that gave no usage. An SDK shows only this error, so it repeats the provider's, if there was one.
+// errChargedInFull ends a stream that gave no usage. An SDK shows only this error, so it repeats the provider's, if
+// there was one.
 func errChargedInFull(failed *failure) *problem.Error {
 	if failed == nil {
 		return errBrokeOff
 	}
-	return problem.New(problem.ProviderFailed, "the provider failed, and its model may have worked, so the call is charged in full: %s",
+	return problem.New(problem.ProviderFailed,
+		"the provider failed, and its model may have worked, so the call is charged in full: %s",
 		cmp.Or(failed.Message, failed.Type))
 }
 

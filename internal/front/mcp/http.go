@@ -69,7 +69,8 @@ func (h Handler) Serve(ctx context.Context, w http.ResponseWriter, r *http.Reque
 		if err := charge(answer.Len()); err != nil {
 			return err
 		}
-		// What the library has against the request's headers, it finds at the first message, before anything has been done.
+		// What the library has against the request's headers, it finds at the first message, before anything has been
+		// done.
 		refusesRequest := answer.isPlainRefusal() && answer.codeOfRefusal() == 0 && i == 0
 		if answer.isPlainRefusal() && !refusesRequest {
 			answer = refusalOf(message, answer, isBatch)
@@ -109,14 +110,16 @@ func (w *response) codeOfRefusal() int64 {
 	return 0
 }
 
-// refusalOf turns a refusal in plain text into that message's own answer. A status of 4xx would speak for all of a batch.
+// refusalOf turns a refusal in plain text into that message's own answer. A status of 4xx would speak for all of a
+// batch.
 func refusalOf(message json.RawMessage, plain response, isInBatch bool) response {
 	var call struct{ ID json.RawMessage }
 	_ = json.Unmarshal(message, &call) // messagesOf has decoded it.
-	refusal := &jsonrpc.Error{Code: cmp.Or(plain.codeOfRefusal(), jsonrpc.CodeInvalidRequest), Message: strings.TrimSpace(plain.String())}
+	code := cmp.Or(plain.codeOfRefusal(), jsonrpc.CodeInvalidRequest)
+	refusal := &jsonrpc.Error{Code: code, Message: strings.TrimSpace(plain.String())}
 	answer := response{header: http.Header{"Content-Type": {"application/json"}}, status: http.StatusOK}
 	if call.ID == nil {
-		if isInBatch || refusal.Code == jsonrpc.CodeMethodNotFound { // A notification has no answer, even if it is unknown.
+		if isInBatch || code == jsonrpc.CodeMethodNotFound { // A notification has no answer, even an unknown one.
 			return response{status: http.StatusAccepted}
 		}
 		answer.status = http.StatusBadRequest

@@ -14,7 +14,8 @@ import (
 func takeNullForAbsent(next sdk.MethodHandler) sdk.MethodHandler {
 	return func(ctx context.Context, method string, request sdk.Request) (sdk.Result, error) {
 		if call, isCall := request.(*sdk.CallToolRequest); isCall && call.Params != nil {
-			if given, err := withoutNullFields(call.Params.Arguments); err == nil { // The tool refuses what is not valid.
+			// The tool refuses what is not valid.
+			if given, err := withoutNullFields(call.Params.Arguments); err == nil {
 				call.Params.Arguments = given
 			}
 		}

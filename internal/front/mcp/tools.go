@@ -55,7 +55,8 @@ func (s server) addTools() {
 	add(s, tool("review", "List the suggestions, conflicts and comments that begin in a range of a document.", reads), review)
 	add(s, tool("history", "List the latest changes that made a range of a document, deletions included: who, when and why.", reads), history)
 	add(s, tool("outcomes", "List what became of your latest changes and suggestions, with the reason for each rejection.", reads), outcomes)
-	add(s, tool("comment", "Comment on a range, or reply to a comment. It changes no text, and is internal: only a person can let a comment go to the other side. Repeating the very same call is safe.",
+	add(s, tool("comment", "Comment on a range, or reply to a comment. It changes no text, and is internal: "+
+		"only a person can let a comment go to the other side. Repeating the very same call is safe.",
 		sdk.ToolAnnotations{DestructiveHint: new(false), IdempotentHint: true}), comment)
 	add(s, tool("amend_comment", "Reword or delete your own comment or reply, or say who may read it. "+
 		"A person's credential can also make anyone's internal, and delete an agent's.", sdk.ToolAnnotations{IdempotentHint: true}), amendComment)

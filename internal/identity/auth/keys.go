@@ -21,7 +21,8 @@ type Keys struct {
 	Verifier *Verifier
 	// Dir is where they were read.
 	Dir string
-	// Expires is when the first certificate ends that the node relies on: its own, its authority's, or one in the operator's chain.
+	// Expires is when the first certificate ends that the node relies on: its own, its authority's, or one in the
+	// operator's chain.
 	Expires time.Time
 }
 
@@ -68,8 +69,12 @@ func LoadKeys(dir, name string) (*Keys, error) {
 		Clients:  clients,
 		Verifier: NewVerifier(signer),
 		Dir:      dir,
-		Expires:  slices.MinFunc(slices.Concat(chains[0], public), func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter,
+		Expires:  firstEnd(slices.Concat(chains[0], public)),
 	}, nil
+}
+
+func firstEnd(certificates []*x509.Certificate) time.Time {
+	return slices.MinFunc(certificates, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter
 }
 
 // forClients prefers the operator's certificate, if there is one. The node's own still serves its other names,

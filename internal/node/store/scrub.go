@@ -102,9 +102,9 @@ func (s *Store) scrub(ctx context.Context) (err error) {
 	return s.chain.commit(s.db, done)
 }
 
-// overlap writes something that spans each range and changes nothing: the deletion of its range keys, which the store never sets.
-// Pebble rewrites a table of the last level only to merge another into it, and a compaction that ran while a View
-// was open may have left a value there together with its deletion.
+// overlap writes something that spans each range and changes nothing: the deletion of its range keys, which the store
+// never sets. Pebble rewrites a table of the last level only to merge another into it, and a compaction that ran while
+// a View was open may have left a value there together with its deletion.
 func (s *Store) overlap(ranges map[keyRange]bool) error {
 	b := s.db.NewBatch()
 	for r := range ranges {

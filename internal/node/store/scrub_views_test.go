@@ -8,7 +8,8 @@ import (
 	"quillmesh.dev/quillmesh/internal/kv"
 )
 
-// Whatever Pebble did while a backup was open, the scrub that follows leaves nothing of the erased values, and all the others.
+// Whatever Pebble did while a backup was open, the scrub that follows leaves nothing of the erased values, and all the
+// others.
 func TestScrubReachesWhatACompactionKeptForAView(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(6) {

@@ -39,7 +39,8 @@ var errOvertaken = problem.New(problem.Behind, "the document's legal hold change
 	"send it again, to any site, if you still want this")
 
 // A lift that names no version could have been delayed, and would then undo a later hold.
-var errLiftNamesNoHold = problem.New(problem.PreconditionRequired, "to lift a legal hold, say which: GET it, and send its ETag as If-Match")
+var errLiftNamesNoHold = problem.New(problem.PreconditionRequired,
+	"to lift a legal hold, say which: GET it, and send its ETag as If-Match")
 
 func shardOfSetting(doc string) mesh.Shard {
 	if doc == "" {

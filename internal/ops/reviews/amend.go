@@ -24,8 +24,10 @@ type Amendment struct {
 const maxRevisions = 500
 
 var (
-	errNotAuthor     = problem.New(problem.Forbidden, "only its author can do that to a comment: an editor can make it internal, reply to it or resolve it")
-	errFromFile      = problem.New(problem.Forbidden, "this comment came in a Word file, so nobody here is its author: make it internal, reply to it or resolve it")
+	errNotAuthor = problem.New(problem.Forbidden,
+		"only its author can do that to a comment: an editor can make it internal, reply to it or resolve it")
+	errFromFile = problem.New(problem.Forbidden,
+		"this comment came in a Word file, so nobody here is its author: make it internal, reply to it or resolve it")
 	errRevised       = problem.New(problem.Changed, "this comment has been changed since that revision: list the comments again")
 	errAmendmentID   = problem.New(problem.IDReused, "this ID was used for a different change: retry with exactly the same request, or use a new ID")
 	errManyRevisions = problem.New(problem.TooLarge, "this comment has been changed %d times: delete it, and write a new one", maxRevisions)
@@ -37,8 +39,9 @@ func (a Amendment) isByAuthorOf(remark review.Amendable) bool {
 	return !remark.IsFromFile() && (a.Author.Name == "" || docs.IsSamePerson(a.Author, remark.Author))
 }
 
-// permitOn says who may do what to a remark. Its author may do anything. Any person may make it internal, and delete an agent's.
-// One from a file has no author to share it again, so any person may, if it is in doubt or a person has withdrawn it.
+// permitOn says who may do what to a remark. Its author may do anything. Any person may make it internal, and delete an
+// agent's. One from a file has no author to share it again, so any person may, if it is in doubt or a person has
+// withdrawn it.
 func (a Amendment) permitOn(remark review.Amendable) error {
 	isPerson := !a.Author.Agent
 	switch {
@@ -67,8 +70,9 @@ func (o *Ops) amendHere(ctx context.Context, a Amendment) (docs.Ack, error) {
 	if err != nil {
 		return docs.Ack{}, err
 	}
-	if !a.isByAuthorOf(remark) && !remark.InDoubt { // Each person has keys of their own, so that none passes for another's retry.
-		a.Key = a.Author.Name + "\x00" + a.Key
+	// Each person has keys of their own, so that none passes for another's retry.
+	if !a.isByAuthorOf(remark) && !remark.InDoubt {
+		a.Key = "by " + a.Author.Name + "\x00" + a.Key
 	}
 	// Keeping words from the other side is never refused for what else has happened to them.
 	onlyWithholds := a.Delete || a.onlyMakesInternal()
