@@ -21,6 +21,9 @@ Whatever we keep or count proves its own end. All six routes now go through `cal
 
 The reset is not enough alone: a TCP balancer may turn it into a close.
 
+## Checked behind nginx
+With its defaults and `gzip on`, a node was killed during `disk save`. The earlier file stayed, both with the new command at a node of 0.3.1 and with the command of 0.3.1 at a new node.
+
 ## What is left
 Lines from a node of 0.3 cannot be proved whole, and are taken as before. JSON answers and a watch's events end themselves. The Python client has no download.
 
