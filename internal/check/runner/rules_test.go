@@ -78,7 +78,8 @@ func alternatives(pattern string) []string {
 
 func TestAlternativesAreWrittenOut(t *testing.T) {
 	want := []string{"ab d", "ac d", "e(f)?", "gh", "gi", "gj"}
-	if got := alternatives("a(b|c) d|e(f)?|g(h|(i|j))"); !slices.Equal(slices.Compact(slices.Sorted(slices.Values(got))), want) {
+	got := alternatives("a(b|c) d|e(f)?|g(h|(i|j))")
+	if !slices.Equal(slices.Compact(slices.Sorted(slices.Values(got))), want) {
 		t.Errorf("got %q, want %q", got, want)
 	}
 }

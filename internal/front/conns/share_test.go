@@ -103,7 +103,9 @@ func TestSlowConnectionsNeitherPassTheShareNorShutOthersOut(t *testing.T) {
 				if status := statusOf(settled, "ann", "/"); status != 200 || time.Since(began) > lookEvery {
 					t.Errorf("seed %d, round %d: a client that had its connection got %d after %v", seed, round, status, time.Since(began)-lookEvery)
 				}
-				if status := statusOf(dial(), "bob", "/"); status != 200 || time.Since(began) > 2*time.Second || s.all.Used() > smallShare+longestHead*headFactor {
+				newcomer := dial()
+				newcomer.SetDeadline(began.Add(time.Minute)) // If it were shut out, the test would otherwise hang.
+				if status := statusOf(newcomer, "bob", "/"); status != 200 || time.Since(began) > 2*time.Second || s.all.Used() > smallShare+longestHead*headFactor {
 					t.Errorf("seed %d, round %d: a newcomer got %d after %v, with %d bytes counted", seed, round, status, time.Since(began), s.all.Used())
 				}
 			}
