@@ -115,6 +115,19 @@ test("a second Enter on Accept, or a held one, reaches neither the next card nor
   assert.equal(await doc.text(), terms.replace("10", "15"));
 });
 
+test("a second Enter in a dialog does not reach the text", async (t) => {
+  const doc = await Doc.of(terms);
+  const ada = await doc.openFor(t, "Ada");
+  await ada.select("Pay ", "10");
+  await ada.press("Control+k");
+  await ada.page.getByLabel("Address").fill("example.org");
+  await holdTime(ada);
+  await ada.press("Enter");
+  await ada.saved();
+  await ada.press("Enter");
+  assert.equal(await ada.text(), terms);
+});
+
 test("Create makes one document, however it is pressed twice", async (t) => {
   const doc = await Doc.of(terms);
   const ada = await doc.openFor(t, "Ada");

@@ -16,7 +16,9 @@ func TestAReplyThatTheResolverHadNotReadLeavesItsThreadOpen(t *testing.T) {
 	comment := func(id string) {
 		want(t, a, comments, fmt.Sprintf(`{"id":%q,"base":%q,"from":7,"to":9,"text":"Or 60?"}`, id, d.version()), "200")
 	}
-	reply := func(id string) { want(t, b, comments, fmt.Sprintf(`{"id":"re-%s","reply_to":%[1]q,"text":"No."}`, id), "200") }
+	reply := func(id string) {
+		want(t, b, comments, fmt.Sprintf(`{"id":"re-%s","reply_to":%[1]q,"text":"No."}`, id), "200")
+	}
 	wantResolved := func(count int) {
 		t.Helper()
 		for _, n := range c.Nodes {

@@ -1,8 +1,8 @@
 package api
 
 import (
-	"math"
 	"cmp"
+	"math"
 
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/ops/reviews"

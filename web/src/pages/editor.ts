@@ -21,11 +21,13 @@ import { noStyles } from "../structure/looks";
 import type { Styles } from "../structure/protocol";
 import type { Change } from "../sync/change";
 import type { Overlap } from "../sync/overlap";
+import { movePosition } from "../view/positions";
 import { type Layout, TextView } from "../view/text-view";
 import { chooseName, displayName, mayChangeText, mayEdit, signIn, type Visit, whoAmI } from "./connect";
 import { drawCurtain } from "./curtain";
 import { h } from "./dom";
 import { brand, showUnderNotice } from "./frame";
+import { noteCursorMove } from "./presses";
 import { shareButton } from "./sharing";
 
 /** A little longer than a held key takes to start repeating. */
@@ -100,6 +102,12 @@ class EditorPage implements Host {
     const column = h("div", { class: "column" }, this.structure.dom, this.review.bar, this.find.dom, spread);
     showUnderNotice(this.bar(), h("main", { class: "desk" }, this.outline.dom, column, editor.panels));
     view.focus();
+    let cursor = view.selection.head;
+    view.follow((changes) => (cursor = movePosition(cursor, changes, -1)));
+    view.onSelect(() => {
+      if (cursor !== view.selection.head) noteCursorMove();
+      cursor = view.selection.head;
+    });
     this.resumeDraft();
     this.indicator.refresh();
     this.outline.refresh();

@@ -8,6 +8,11 @@ const longestDoubleClickMs = 1000;
 /** A key that is pressed again sooner has bounced, or been pressed twice for one act. */
 const doubleKeyMs = 500;
 
+const cursorMoves = new EventTarget();
+
+/** Says that the person has put the cursor elsewhere, as an assistive tool can with no key or click. Their next key is then a new act. */
+export const noteCursorMove = () => void cursorMoves.dispatchEvent(new Event("move"));
+
 export function guardPresses(): void {
   guardPointer(new PlacesLeft());
   guardKeys();
@@ -49,6 +54,8 @@ function guardKeys(): void {
   /** The control that the keys had reached, and when the focus last had to leave one that had gone. */
   let reached: HTMLElement | undefined;
   let displacedAt = -Infinity;
+  /** What moves the cursor now is the act itself. */
+  let isActing = false;
 
   const isMeant = (event: KeyboardEvent, key: string) => {
     if (event.timeStamp - displacedAt < reactionMs) return false;
@@ -63,7 +70,11 @@ function guardKeys(): void {
     if (!["Control", "Meta"].includes(event.key)) forget();
     down = key;
   };
-  const onAct = ({ target, timeStamp: time }: Event) => down && (acted ??= { key: down, control: controlAt(target), time });
+  const onAct = ({ target, timeStamp: time }: Event) => {
+    if (down) acted ??= { key: down, control: controlAt(target), time };
+    isActing = true;
+    setTimeout(() => (isActing = false));
+  };
   const onFocus = ({ target }: FocusEvent) => {
     if (reached && !reached.isConnected) displacedAt = performance.now();
     const control = controlAt(target);
@@ -73,4 +84,7 @@ function guardKeys(): void {
   for (const type of ["click", "submit"]) addEventListener(type, onAct, true);
   for (const type of ["mousedown", "input"]) addEventListener(type, forget, true);
   addEventListener("focusin", onFocus, true);
+  cursorMoves.addEventListener("move", () => {
+    if (acted && !isActing) acted.time = -Infinity;
+  });
 }
