@@ -40,7 +40,8 @@ export function marginRules(printout: Printout): string {
     const rule = (selector: string, pages: keyof Section["header"], counts = `from-${starts[i]}`) => {
       const [header, footer] = [section.header[pages], section.footer[pages]];
       // Pages that the file does not number are numbered here. In the centre, that would halve the room for a footer's words.
-      const free = runsOf(footer).length === 0 ? "centre" : (["right", "left", "centre"] as const).find((side) => footer[side].length === 0);
+      const free =
+        runsOf(footer).length === 0 ? "centre" : (["right", "left", "centre"] as const).find((side) => footer[side].length === 0);
       const numbered = isNumbered || !free ? footer : { ...footer, [free]: [{ count: "page" }] };
       const edges = edgeRules("top", header, number, printout) + edgeRules("bottom", numbered, number, printout);
       return `@page section-${i}${selector} { counter-increment: ${counts}; ${edges} }`;
