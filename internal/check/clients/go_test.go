@@ -13,7 +13,7 @@ import (
 func goClient() driver {
 	return driver{
 		has:   slices.Collect(maps.Keys(goCalls(context.Background(), nil, facts{}))),
-		lacks: "readSlice styles",
+		lacks: "printout readSlice styles",
 		run: func(s *scene, operations ...string) error {
 			c, err := client.New(client.Config{URLs: s.facts.URLs, Credential: s.Token})
 			s.must(err)

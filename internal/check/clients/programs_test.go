@@ -19,7 +19,7 @@ import (
 
 const root = "../../.."
 
-const notForAgents = `restoreEdit restoreVersion setRetention revoke liftWall raiseWall erase setBudget reopenComment settle importWord liftLegalHold
+const notForAgents = `printout restoreEdit restoreVersion setRetention revoke liftWall raiseWall erase setBudget reopenComment settle importWord liftLegalHold
 	placeLegalHold passages restoreEarlier revert unshare share readSlice readStructure editStructure styles counter setTitle listTurns sendTurn
 	receiveReply deleteVersion nameVersion setLimit `
 
@@ -60,7 +60,7 @@ func typeScript(t *testing.T) driver {
 	if err := outcomeOf(exec.Command(bundler, root+"/web/test/operations.ts", "--bundle", "--platform=node", "--format=esm", "--outfile="+bundle)); err != nil {
 		t.Fatal(err)
 	}
-	const lacks = `restoreEdit restoreVersion readClause outline passages reserve release search readStructure styles deleteVersion nameVersion`
+	const lacks = `restoreEdit restoreVersion readClause outline passages reserve release search readStructure styles printout deleteVersion nameVersion`
 	return script(t, lacks, "node", bundle)
 }
 
