@@ -120,6 +120,9 @@ func newServer(ctx context.Context, n fake, options Options) *server {
 	tokens.ChargedDaysOp.Substitute(t, func(context.Context, struct{}) ([]time.Time, error) { return nil, nil })
 	tokens.HoldsOp.Substitute(t, n.Holds)
 	word.ExportOp.Substitute(t, n.ExportWord)
+	word.PrintoutOp.Substitute(t, func(context.Context, docs.Choice) (word.WordFile, error) {
+		return word.WordFile{Bytes: []byte(`{"sections":[],"objects":{},"pictures":{}}`)}, nil
+	})
 	tokens.ReserveOp.Substitute(t, n.Reserve)
 
 	docs.ListOp.Substitute(t, func(ctx context.Context, q docs.ListQuery) ([]string, error) {
