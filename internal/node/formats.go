@@ -105,7 +105,8 @@ func obstaclesTo(format int, reads map[string]int) (reasons []string) {
 	return reasons
 }
 
-// expectNewestFormat is called when this node is about to found a shard. Another founder may be first to turn the format on.
+// expectNewestFormat is called when this node is about to found a shard.
+// Another founder may be first to turn the format on.
 func (n *Node) expectNewestFormat() {
 	if n.allHeardReadNewest() {
 		n.gate.proposed.Store(wire.NewestFormat)

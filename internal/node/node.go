@@ -113,8 +113,10 @@ func Start(config Config, attach func(*Runtime)) (*Node, error) {
 		Cluster: config.Cluster, Self: config.Self, Build: config.Build, Run: rand.Uint64() | 1, Table: found.table, HadDisk: found.hadDisk,
 		Flags: config.flags(),
 	}, directoryIO{n.clock, n})
-	n.replicas = reconciler.New(reconciler.Config{Directory: n.directory, Copies: found.copies, States: found.states, Log: slog.Default(),
-		Founding: n.expectNewestFormat, Founded: n.startAtNewestFormat}, reconcilerIO{n.clock, n})
+	n.replicas = reconciler.New(reconciler.Config{
+		Directory: n.directory, Copies: found.copies, States: found.states, Log: slog.Default(),
+		Founding: n.expectNewestFormat, Founded: n.startAtNewestFormat,
+	}, reconcilerIO{n.clock, n})
 	n.disk.OnDamagedValue(n.noteDamagedValue)
 	n.prober = newProber(n.directory, n.calls.NoteLate)
 	if err := n.connect(listener); err != nil {

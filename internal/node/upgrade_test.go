@@ -147,7 +147,7 @@ func TestNewFormatIsTurnedOnUnderLoadOnceEveryNodeReadsIt(t *testing.T) {
 		if err := turnOn(); client.Code(err) != "bad_request" || !strings.Contains(err.Error(), reason) {
 			t.Fatalf("%s, and the command gave %v", reason, err)
 		}
-		awaitFormat(t, first, node.FormatStatus{On: labtest.ReleasedFormat, Newest: wire.NewestFormat, HeldBy: []string{reason}})
+		awaitFormat(t, first, notYetOn(reason))
 	}
 
 	r.roll(cluster.Except(lab.Group{last}), later)
@@ -161,7 +161,7 @@ func TestNewFormatIsTurnedOnUnderLoadOnceEveryNodeReadsIt(t *testing.T) {
 	must(t, last.SaveDisk("before"))
 	r.startNode(last, released) // A command that was refused leaves the way back open.
 	r.roll(lab.Group{last}, later)
-	awaitFormat(t, first, node.FormatStatus{On: labtest.ReleasedFormat, Newest: wire.NewestFormat})
+	awaitFormat(t, first, notYetOn())
 
 	must(t, turnOn())
 	for _, n := range cluster.Nodes {
@@ -223,7 +223,7 @@ func TestNewFormatIsTurnedOnUnderLoadOnceEveryNodeReadsIt(t *testing.T) {
 	stray.Data = last.Data
 	must(t, stray.Start())
 	eventually(t, func() error { return complain(stray.State() != lab.Crashed, "it runs on another cluster's disk") })
-	awaitFormat(t, other.Nodes[0], node.FormatStatus{On: labtest.ReleasedFormat, Newest: wire.NewestFormat, HeldBy: []string{fmt.Sprint(stray, " is not answering")}})
+	awaitFormat(t, other.Nodes[0], notYetOn(fmt.Sprint(stray, " is not answering")))
 }
 
 func TestANewClusterIsReadyOnlyInTheNewestFormat(t *testing.T) {
@@ -244,8 +244,11 @@ func TestAClusterThatIsFoundedWithAnOlderNodeKeepsItsFormat(t *testing.T) {
 	must(t, cluster.Nodes.Start())
 	labtest.WaitReady(t, cluster.Nodes)
 	work(t, cluster).audit(cluster.Nodes)
-	heldBy := []string{fmt.Sprint(older, " reads only up to format ", labtest.ReleasedFormat)}
-	awaitFormat(t, cluster.Nodes[0], node.FormatStatus{On: labtest.ReleasedFormat, Newest: wire.NewestFormat, HeldBy: heldBy})
+	awaitFormat(t, cluster.Nodes[0], notYetOn(fmt.Sprint(older, " reads only up to format ", labtest.ReleasedFormat)))
+}
+
+func notYetOn(heldBy ...string) node.FormatStatus {
+	return node.FormatStatus{On: labtest.ReleasedFormat, Newest: wire.NewestFormat, HeldBy: heldBy}
 }
 
 func awaitFormat(t *testing.T, n *lab.Node, want node.FormatStatus) {

@@ -43,7 +43,8 @@ func startWork(r *rig) *firm {
 	f := &firm{rig: r, words: map[string][]string{}, charges: map[charge]bool{}, last: map[string]string{}}
 	first := caller{r, r.Nodes[0], r.Admin}
 	f.firstDay = today(first)
-	first.ask("PUT /v1/docs/"+wordFile+"/docx", string(prose.New(1).WordContract(prose.WordOptions{Size: 3000})), status(201))
+	file := prose.New(1).WordContract(prose.WordOptions{Size: 3000})
+	first.ask("PUT /v1/docs/"+wordFile+"/docx", string(file), status(201))
 	for i := range deeds {
 		first.ask("PUT /v1/docs/"+deed(i), "", status(201))
 	}
@@ -139,7 +140,8 @@ func (f *firm) guard(c caller, i int) {
 	doc, id := "guarded-"+c.node.Name, c.id("guard-", i)
 	before := head(c, doc)
 	replacing := func(word string) string {
-		return fmt.Sprintf(`"mode": "if_unchanged", "patches": [{"at": 0, "delete": %d, "insert": %q}]`, len(before.Text), word)
+		return fmt.Sprintf(`"mode": "if_unchanged", "patches": [{"at": 0, "delete": %d, "insert": %q}]`,
+			len(before.Text), word)
 	}
 	f.edit(c, doc, id, before.Version, replacing(fmt.Sprint("w", i)), "applied")
 	f.edit(c, doc, id+"-late", before.Version, replacing("late"), "outdated")
@@ -178,7 +180,8 @@ func (f *firm) set(c caller, i int) {
 	c.ask(request, change.body, status(412), "If-Match", before, "Idempotency-Key", "late-"+key)
 	after := c.get(change.path + "?fresh=true")
 	f.expect(made != before && after.etag == made && strings.Contains(after.Body, change.shown),
-		"%s %s took %s from %s to %s, and then shows %s %v", request, change.body, c.node, before, made, after.etag, after.Reply)
+		"%s %s took %s from %s to %s, and then shows %s %v",
+		request, change.body, c.node, before, made, after.etag, after.Reply)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.last[change.path] = made
@@ -193,7 +196,8 @@ func (f *firm) wall(c caller, i int) {
 	f.expect(raised.Confirmed, "%s answers a wall with %v", c.node, raised.Reply)
 	for _, n := range f.Nodes {
 		a := caller{f.rig, n, outsider}.once(read, "")
-		f.expect(a.Status != 200 || slices.Contains(raised.Waiting, n.Site), "%s lets %s through a wall: %v", n, name, raised.Reply)
+		f.expect(a.Status != 200 || slices.Contains(raised.Waiting, n.Site),
+			"%s lets %s through a wall: %v", n, name, raised.Reply)
 	}
 	caller{f.rig, c.node, outsider}.ask(read, "", status(403))
 	if lifted := c.ask("DELETE"+path, "", status(204, 404)); !lifted.retried {

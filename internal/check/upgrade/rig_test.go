@@ -147,7 +147,8 @@ func (c caller) ask(request, body string, statuses []int, headers ...string) (a 
 			break
 		}
 		wasServing := before%2 == 0 && c.restarts[c.node].Load() == before
-		c.expect(!wasServing || c.isKnownFault(a), "%s was not restarting, and refused %s with %v", c.node, request, a.Reply)
+		c.expect(!wasServing || c.isKnownFault(a),
+			"%s was not restarting, and refused %s with %v", c.node, request, a.Reply)
 		time.Sleep(50 * time.Millisecond)
 	}
 	return a

@@ -56,7 +56,8 @@ func upgradeTo(t *testing.T, program string, env ...string) error {
 	f.restart(grouped, released, nil)
 	f.expectBuilds(labtest.ReleasedName, lab.Group{grouped})
 	said, err := f.finishUpgrade(program, single)
-	f.expect(err != nil && strings.Contains(said, grouped.String()), "beside the old build, finish-upgrade said %q", said)
+	f.expect(err != nil && strings.Contains(said, grouped.String()),
+		"beside the old build, finish-upgrade said %q", said)
 	f.restart(grouped, program, nil)
 	f.expectFormat(labtest.ReleasedFormat)
 
@@ -126,7 +127,8 @@ func (f *firm) finishUpgrade(program string, at *lab.Node) (said string, _ error
 	if err := os.WriteFile(ca, f.CA, 0o600); err != nil {
 		return err.Error(), err
 	}
-	command := exec.CommandContext(f.intact, program, "finish-upgrade", fmt.Sprint(wire.NewestFormat), "--url", at.URL, "--ca", ca)
+	command := exec.CommandContext(f.intact, program,
+		"finish-upgrade", fmt.Sprint(wire.NewestFormat), "--url", at.URL, "--ca", ca)
 	command.Env = append(os.Environ(), "QUILLMESH_CREDENTIAL="+f.Admin)
 	output, err := command.CombinedOutput()
 	return string(output), err

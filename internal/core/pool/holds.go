@@ -142,8 +142,8 @@ func (h *holds) lapse() {
 
 // add records the copy that a site's op makes.
 func (h *holds) add(site mesh.Site, op Op) {
-	h.put(holdCopy{holdKey: holdKey{op.hold, site}, holder: op.holder, spender: op.spender, tokens: op.Tokens, expires: op.at, keeper: site, discardAt: op.at,
-		extension: op.Extension})
+	h.put(holdCopy{holdKey: holdKey{op.hold, site}, holder: op.holder, spender: op.spender,
+		tokens: op.Tokens, expires: op.at, keeper: site, discardAt: op.at, extension: op.Extension})
 	h.reschedule(op.hold)
 }
 

@@ -75,7 +75,8 @@ func (r *Replica) append(e *entry.Entry) {
 	}
 	if on := r.config.Shared.Format.On(); e.Format() > on {
 		// Our own bug: the operation should have been refused. Nothing of this turn is written or sent.
-		r.fail(fmt.Errorf("%w: it has kind %d and needs format %d, and format %d is on", ErrFormatOff, e.Kind, e.Format(), on))
+		r.fail(fmt.Errorf("%w: it has kind %d and needs format %d, and format %d is on",
+			ErrFormatOff, e.Kind, e.Format(), on))
 	}
 	e.Seen = r.state.Applied()
 	if e.HasID() {

@@ -51,7 +51,8 @@ func writeRights(t *testing.T, stamp string) {
 	c := startSecure(t, *sampleBuild, sampleTaken, func(*lab.Node) {})
 	for i, step := range [][2]string{
 		{"PUT /v1/docs/acme.lease", ""},
-		{"PUT /v1/admin/walls/standing", `{"docs": ["acme.*"], "names": ["walled"], "groups": ["rivals"], "reason": "Acts for Brill."}`},
+		{"PUT /v1/admin/walls/standing",
+			`{"docs": ["acme.*"], "names": ["walled"], "groups": ["rivals"], "reason": "Acts for Brill."}`},
 		{"PUT /v1/admin/walls/lifted", `{"docs": ["acme.lease"], "names": ["unwalled"]}`},
 		{"DELETE /v1/admin/walls/lifted", ""},
 		{"PUT /v1/docs/acme.lease/shares/standing", `{"name": "invited", "role": "reader"}`},

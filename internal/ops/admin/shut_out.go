@@ -82,8 +82,9 @@ type lapsedAnswer struct {
 	Dropped   [mesh.Sites]placement.Set // by site: the shards in which what only it has logged is never committed
 }
 
-// awaitLapsed puts service.Lapsed to every replica, and gives the shards that may hold undecided requests, each with a host that said so.
-// It does not wait for one that has been dropped, as the Offer has had those of silent nodes be, nor for one of a build that cannot answer.
+// awaitLapsed puts service.Lapsed to every replica, and gives the shards that may hold undecided requests, each with
+// a host that said so. It does not wait for one that has been dropped, as the Offer has had those of silent nodes be,
+// nor for one of a build that cannot answer.
 func (o *Ops) awaitLapsed(ctx context.Context) (map[mesh.Shard]*directory.Peer, error) {
 	undecided := map[mesh.Shard]*directory.Peer{}
 	ctx, stopWaiting := context.WithCancel(ctx)
