@@ -1,0 +1,33 @@
+//go:build long
+
+package upgrade
+
+import (
+	"testing"
+
+	"quillmesh.dev/quillmesh/internal/lab"
+	"quillmesh.dev/quillmesh/internal/lab/labtest"
+)
+
+// In this build the last kind of setting stands in for a new one, which needs format 13.
+func TestANewKindOfSettingGetsFormatOffUntilTheUpgradeIsFinished(t *testing.T) {
+	t.Parallel()
+	program := labtest.Plant(t, "core/setting/setting.go",
+		"wire.Kinds{InBase: 5", "wire.Kinds{InBase: 4, Later: []wire.Feature{wire.Extensions}")(t)
+	f := &firm{rig: newRig(t, lab.Config{Binary: labtest.Released(t)})}
+	admin := caller{f.rig, f.Nodes[0], f.Admin}
+	const path, body = "/v1/admin/retention", `{"seconds": 2592000}`
+	before := admin.get(path + "?fresh=true").etag
+	for _, n := range f.Nodes {
+		f.restart(n, program, nil)
+		refusal := admin.ask("PUT "+path, body, status(409))
+		f.expect(refusal.Code == "format_off", "the setting gets %v", refusal.Reply)
+		f.expect(admin.get(path+"?fresh=true").etag == before, "the refused setting was changed")
+	}
+	said, err := f.finishUpgrade(program, admin.node)
+	f.expect(err == nil, "finish-upgrade said %q", said)
+	f.expect(admin.ask("PUT "+path, body, status(200)).etag != before, "the setting was not changed")
+	if f.breach() != nil {
+		t.Error(f.breach())
+	}
+}
