@@ -119,6 +119,7 @@ type Comment struct {
 	Remark
 	From       int      `json:"from"`
 	To         int      `json:"to"`
+	Unsure     bool     `json:"unsure,omitzero"` // the range is a guess, as only that of a comment from before 0.3 can be
 	Quote      string   `json:"quote"`
 	Resolved   bool     `json:"resolved"`
 	ResolvedBy string   `json:"resolved_by,omitempty"`

@@ -119,7 +119,8 @@ func init() {
 	}, usualTimeout, func(ctx context.Context, c *client.Client, args []string) error {
 		return printList(c.Comments(ctx, args[0], client.ReadOptions{}), asJSON, func(comment client.Comment) {
 			resolved := map[bool]string{true: ", resolved"}[comment.Resolved]
-			fmt.Printf("%s, on %q at %d, %s%s\n  %q\n", byline(comment.Byline), comment.Quote, comment.From, audiences[comment.External], resolved, comment.Text)
+			unsure := map[bool]string{true: " (unsure)"}[comment.Unsure]
+			fmt.Printf("%s, on %q at %d%s, %s%s\n  %q\n", byline(comment.Byline), comment.Quote, comment.From, unsure, audiences[comment.External], resolved, comment.Text)
 			for _, reply := range comment.Replies {
 				audience := audiences[comment.External && reply.External]
 				if reply.External && !comment.External {

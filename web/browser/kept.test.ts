@@ -255,3 +255,26 @@ test("undoing a paste over its own table gives that back", async (t) => {
   await ada.saved();
   assert.deepEqual(await doc.rows(), rows);
 });
+
+test("settling asks first if the original's formatting is no longer known", async (t) => {
+  const doc = await Doc.of(text, { op: "format", from: 4, to: 9, set: { bold: true } });
+  const { version: base } = await doc.client.read(doc.name, { fresh: true });
+  for (const author of ["Seller", "Agent"]) await doc.client.replace(doc.name, { base, author, old: "Buyer", new: author });
+  const [ada] = await doc.openForBoth(t);
+  await ada.page.route(/check_structure=true/, (route) => route.fulfill({ json: { version: base, conflicts: [{ words_only: true }] } }));
+  for (const button of ["Conflicts", "Use this", "Settle"]) await ada.click(button);
+  await ada.page.getByText("No conflicts are left").waitFor();
+  assert.match(String(ada.troubles.splice(0)), /dialog: The original's formatting and table cells are no longer known/);
+});
+
+test("a comment whose range is a guess says so", async (t) => {
+  const doc = await Doc.of(text);
+  const [ada] = await doc.openForBoth(t);
+  await ada.page.route(/\/comments\?/, (route) => {
+    const old = { id: "old", author: "Cy", time: "2025-01-01T00:00:00Z", text: "Why?", from: 4, to: 9, quote: "the Buyer", unsure: true };
+    const version = new URL(route.request().url()).searchParams.get("at");
+    return route.fulfill({ json: { version, comments: [old] } });
+  });
+  await ada.page.reload();
+  await ada.page.getByText("Its place is unsure. It was on: “the Buyer”").waitFor();
+});

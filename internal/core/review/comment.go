@@ -34,6 +34,7 @@ func (m *Remark) IsFromFile() bool { return m.Extra != "" }
 type Comment struct {
 	Remark
 	Range             // empty once its words are gone
+	IsUnsure   bool   // its Range is a guess: see gone.go
 	Quote      string // the words as its author saw them
 	Replies    []Remark
 	Resolved   bool

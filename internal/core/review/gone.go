@@ -90,8 +90,9 @@ func (t Text) closeIfGone(frayed []*Comment) {
 		var hasWords bool
 		if c.Among != nil {
 			hasWords = t.hasCovered(c.Range, c.Among...)
-		} else {
-			hasWords = t.mayHaveUnwitnessed(c.Comment, c.dead+2) && (!hasOldCover || t.hasCovered(c.Range, oldCover))
+		} else if hasUnwitnessed := c.dead+2 < utf8.RuneCountInString(c.Quote); hasUnwitnessed {
+			c.IsUnsure = !hasOldCover || t.hasCovered(c.Range, oldCover)
+			hasWords = c.IsUnsure && t.mayHaveUnwitnessed(c.Comment)
 		}
 		if !hasWords {
 			c.To = c.From
@@ -99,14 +100,11 @@ func (t Text) closeIfGone(frayed []*Comment) {
 	}
 }
 
-// mayHaveUnwitnessed is for a comment of which so many characters are known to be gone. If it had others, its range
-// is searched for words of its quote. That is all that a comment of format 8 has to go by.
-func (t Text) mayHaveUnwitnessed(c *Comment, known int) bool {
-	length := utf8.RuneCountInString(c.Quote)
-	if known >= length {
-		return false
-	}
-	return length == MaxQuote || c.To-c.From > MaxQuote || sharesWords(c.Quote, t.Quote(c.Range))
+// mayHaveUnwitnessed guesses, for a comment that had more characters than are known to be gone. It searches its range for
+// words of its quote. That is all that a comment of format 8 has to go by.
+func (t Text) mayHaveUnwitnessed(c *Comment) bool {
+	isCut := utf8.RuneCountInString(c.Quote) == MaxQuote
+	return isCut || c.To-c.From > MaxQuote || sharesWords(c.Quote, t.Quote(c.Range))
 }
 
 // sharesWords reports whether a text may have a word of a quote, or what is left of the one at either end.

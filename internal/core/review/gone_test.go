@@ -2,10 +2,10 @@ package review
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 
-	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/text"
 )
@@ -93,10 +93,34 @@ func TestCommentsThatOverlapLoseTheirWordsOneByOne(t *testing.T) {
 	}
 }
 
-func TestBugAVeryLongCommentTakesAnothersWordForItsOwn(t *testing.T) {
-	known.Bug(t, "known-18", "all its words are gone")
-	if got := afterAll(strings.Repeat(invoiced, 40)); got != "" {
-		t.Errorf("all its words are gone, and the comment is on %q", got)
+// Words are typed among an old comment's, and any of either are deleted.
+func TestAnOldCommentsRangeIsRightOrUnsure(t *testing.T) {
+	wrong := 0
+	for seed := range uint64(300) {
+		r := rand.New(rand.NewPCG(seed, 18))
+		words, isWitnessed := strings.Repeat(invoiced, 1+39*r.IntN(2)), r.IntN(2) == 0
+		s, comment := newPaper(words), Comment{Range: Range{0, len(words)}, Quote: words}
+		pins := comment.Pins()
+		if isWitnessed {
+			pins = append(pins, comment.witnesses()...)
+		}
+		s.edit(text.Edit{Pins: pins})
+		at, kept, typed := 1+r.IntN(30), r.IntN(3), []string{"after all ", "ZZ"}[r.IntN(2)]
+		s.edit(text.Edit{Patches: []text.Patch{{At: at, Insert: typed}}})
+		if s.newest().Comments(Whole())[0].IsUnsure {
+			t.Errorf("seed %d: it is unsure while it has all its words", seed)
+		}
+		s.edit(text.Edit{Patches: []text.Patch{{Delete: at}, {At: at + len(typed) + kept, Delete: len(words) - at - kept}}})
+		c := s.newest().Comments(Whole())[0]
+		isWrong, knowsAll := c.From < c.To != (kept > 0), isWitnessed && len(words) <= longestWitnessed
+		if isWrong && !c.IsUnsure || knowsAll && c.IsUnsure {
+			t.Errorf("seed %d: with %d characters left it is on %v, and unsure is %v", seed, kept, c.Range, c.IsUnsure)
+		} else if isWrong {
+			wrong++
+		}
+	}
+	if wrong == 0 {
+		t.Error("no guess was wrong")
 	}
 }
 

@@ -22,6 +22,9 @@ func (s *server) conflicts(c *call) error {
 		return err
 	}
 	listing.Range.From = max(listing.Range.From, listing.Skip)
+	if listing.ChecksStructure {
+		listing.Limit = 1 // Each may need a replay of the history.
+	}
 	found, err := reviews.ConflictsOp.Do(&c.req, listing)
 	if err == nil {
 		err = c.chargePage(found.Bytes)

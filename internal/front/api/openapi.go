@@ -42,6 +42,9 @@ var (
 		{"untracked", "boolean", "only those that the other side made without tracking them"},
 		{"words", "string", "only those that would insert these words, in any case"},
 	})
+	conflictsParameters = slices.Concat(reviewParameters, []parameter{
+		{"check_structure", "boolean", "find out words_only; a page then has one conflict"},
+	})
 	actorParameters = []parameter{{"author", "string", "who does this, for the history; with security on, only the credential's name"}}
 	watchParameters = []parameter{
 		{"since", "string", "the version to start from; without it a reset comes first. The header Last-Event-ID takes its place, or that of at"},

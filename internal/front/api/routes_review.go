@@ -7,7 +7,7 @@ func (s *server) reviewRoutes() []route {
 		{"GET /v1/docs/{doc}/suggestions", toRead, opens, byAnswer, s.suggestions, "listSuggestions", "List the undecided suggestions, in pages", suggestionsParameters, nil, suggestionsAnswer{}},
 		{"POST /v1/docs/{doc}/suggestions/{id}/accept", toDecide, unaudited, unmarked, s.decide(review.Accepted), "accept", "Accept a suggestion, at most once", actorParameters, nil, decisionAnswer{}},
 		{"POST /v1/docs/{doc}/suggestions/{id}/reject", toReject, unaudited, unmarked, s.decide(review.Rejected), "reject", "Reject a suggestion", actorParameters, rejectRequest{}, decisionAnswer{}},
-		{"GET /v1/docs/{doc}/conflicts", toRead, opens, byAnswer, s.conflicts, "listConflicts", "List the conflicts that nobody has settled, in pages", reviewParameters, nil, conflictsAnswer{}},
+		{"GET /v1/docs/{doc}/conflicts", toRead, opens, byAnswer, s.conflicts, "listConflicts", "List the conflicts that nobody has settled, in pages", conflictsParameters, nil, conflictsAnswer{}},
 		{"POST /v1/docs/{doc}/conflicts/{id}/settle", toDecide, unaudited, unmarked, s.settle, "settle", "Put a text in the place of a conflict and close it, at most once", nil, settleRequest{}, ackAnswer{}},
 		{"GET /v1/docs/{doc}/comments", toRead, opens, byAnswer, s.comments, "listComments", "List comments with their replies, in pages", reviewParameters, nil, commentsAnswer{}},
 		{"POST /v1/docs/{doc}/comments", toEdit, unaudited, unmarked, s.comment, "comment", "Comment on a range, or reply to a comment, exactly once", nil, commentRequest{}, commentAnswer{}},

@@ -141,6 +141,7 @@ func (c *call) reviewListing() (reviews.ReviewListing, error) {
 		// measured; no journal entry.
 		Limit: q.pageSize(), Range: review.Everywhere, Author: q.Get("author"), OnlyOpen: q.flag("open"),
 		MarkNames: c.who.credential != nil, Untracked: q.flag("untracked"), Words: q.Get("words"),
+		ChecksStructure: q.flag("check_structure"),
 	}
 	if read.Range != nil {
 		listing.Range = review.Range(*read.Range)

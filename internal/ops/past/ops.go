@@ -20,7 +20,7 @@ type Ops struct {
 
 func New(n *node.Runtime, work *heavy.Work, d *docs.Ops, r *reviews.Ops) *Ops {
 	o := &Ops{node: n, work: work, docs: d, reviews: r}
-	r.EffectOfSettling = o.effectOfSettling
+	r.EffectOfSettling, r.IsWordsOnly = o.effectOfSettling, o.isWordsOnly
 	n.Attach(o)
 	return o
 }

@@ -11,6 +11,8 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/service"
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure/operation"
+	"quillmesh.dev/quillmesh/internal/core/structure/read"
+	"quillmesh.dev/quillmesh/internal/core/structure/rewrite"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/node/memory"
 	"quillmesh.dev/quillmesh/internal/ops/docs"
@@ -25,35 +27,111 @@ const mostVersionsTried = 4
 // effectOfSettling is a reviews.EffectOfSettling.
 func (o *Ops) effectOfSettling(ctx context.Context, edit docs.Edit, view *replica.Reading, c text.Conflict) (effect string, err error) {
 	v, words, caller := view.Open(), edit.Patches[0].Insert, text.LoginOf(edit.Author.Name)
-	if v.IsPlain() || v.IsOfFormat11() || c.To-c.From > operation.MaxCopied || !operation.BringsBack(c, view.Text.Text(view.At, c.From, c.To), words) {
+	if v.IsPlain() || v.IsOfFormat11() || c.To-c.From > operation.MaxCopied {
 		return "", nil
+	}
+	known := c
+	if c.Crowded {
+		known.Before = c.Original
+	}
+	if !operation.BringsBack(known, view.Text.Text(view.At, c.From, c.To), words) {
+		return "", nil
+	}
+	key := view.KeyOf((*replica.Edit)(&edit))
+	plan := func(ctx context.Context, bytes int, work func() string) (bool, error) {
+		err := o.work.WithStructure(ctx, heavy.SheetBytes(view, v)+bytes, func() []memory.Piece {
+			effect = work()
+			return []memory.Piece{memory.String(effect)}
+		})
+		return effect != "", err
+	}
+	settle := func(ctx context.Context, then *replica.Reading, at int) (bool, error) {
+		earlier := then.Open()
+		return plan(ctx, heavy.SheetBytes(then, earlier), func() string {
+			return effectOf(v.Plan(edit.ID, key), earlier.Plan(edit.ID, ^key), at, c, words)
+		})
+	}
+	done, err := o.originalInHistory(ctx, docs.Choice{Doc: edit.Doc, At: edit.Base, Caller: caller}, view, c, settle)
+	if !done && err == nil {
+		done, err = originalInText(ctx, view, c, settle)
+	}
+	if !done && err == nil {
+		_, err = plan(ctx, 0, func() string { return effectOfWords(v.Plan(edit.ID, key), c, words) })
+	}
+	return effect, err
+}
+
+// isWordsOnly is a reviews.IsWordsOnly.
+func (o *Ops) isWordsOnly(ctx context.Context, q docs.Choice, view *replica.Reading, c text.Conflict) (bool, error) {
+	if v := view.Open(); v.IsPlain() || v.IsOfFormat11() || c.Before == "" && c.Original == "" {
+		return false, nil
+	}
+	takeAny := func(context.Context, *replica.Reading, int) (bool, error) { return true, nil }
+	found, err := originalInText(ctx, view, c, takeAny)
+	if !found && err == nil {
+		found, err = o.originalInHistory(ctx, q, view, c, takeAny)
+	}
+	return !found, err
+}
+
+// useOriginal is given a version that has a conflict's original at an offset. If it is not done, it may get another.
+type useOriginal func(_ context.Context, then *replica.Reading, at int) (done bool, _ error)
+
+// originalInHistory finds the version just before the rivals, unless that has expired. The choice names the view.
+func (o *Ops) originalInHistory(ctx context.Context, q docs.Choice, view *replica.Reading, c text.Conflict, use useOriginal) (done bool, err error) {
+	if c.Before == "" {
+		return false, nil
 	}
 	var places []history.Earlier
 	var versions []string
-	_, err = o.work.WithHistory(ctx, caller, replica.History{Doc: edit.Doc, After: edit.Base}, func(_ context.Context, past *service.Past, r *history.Reader) (err error) {
+	_, err = o.work.WithHistory(ctx, q.Caller, replica.History{Doc: q.Doc, After: q.At}, func(_ context.Context, past *service.Past, r *history.Reader) (err error) {
 		places, err = r.Originals(view.At, c, reviews.MaxGuardedBytes)
 		for _, place := range places[:min(len(places), mostVersionsTried)] {
 			versions = append(versions, past.NameOf(place.Version))
 		}
 		return err
 	})
-	for i := 0; i < len(versions) && effect == "" && err == nil; i++ {
-		_, err = o.WithReading(ctx, docs.Choice{Doc: edit.Doc, Caller: caller, At: versions[i], AnyAge: true}, func(ctx context.Context, then *replica.Reading) error {
-			before, _, found := strings.Cut(then.Text.Text(then.At, places[i].From, places[i].To), c.Before)
-			if !found {
-				return nil
-			}
-			earlier, key := then.Open(), view.KeyOf((*replica.Edit)(&edit))
-			return o.work.WithStructure(ctx, heavy.SheetBytes(view, v)+heavy.SheetBytes(then, earlier), func() []memory.Piece {
-				effect = effectOf(v.Plan(edit.ID, key), earlier.Plan(edit.ID, ^key), places[i].From+utf8.RuneCountInString(before), c, words)
-				return []memory.Piece{memory.String(effect)}
-			})
+	for i := 0; i < len(versions) && !done && err == nil; i++ {
+		q.At, q.AnyAge = versions[i], true
+		_, err = o.WithReading(ctx, q, func(ctx context.Context, then *replica.Reading) (err error) {
+			done, err = useIfWithin(ctx, then, places[i].From, places[i].To, c, use)
+			return err
 		})
 	}
 	if problem.Has(err, problem.VersionTooOld) {
-		return "", nil // The history has expired, and with it all but the original's words.
+		return false, nil
 	}
-	return effect, err
+	return done, err
+}
+
+// originalInText tries the versions on which the rivals were written. Those can be usable for longer than history is kept.
+func originalInText(ctx context.Context, view *replica.Reading, c text.Conflict, use useOriginal) (done bool, err error) {
+	if c.Before == "" {
+		return false, nil
+	}
+	length := utf8.RuneCountInString(c.Before)
+	for _, base := range view.Text.RivalBases(view.At, c) {
+		then := &replica.Reading{Text: view.Text, At: base.Version}
+		if done, err = useIfWithin(ctx, then, max(0, base.At-length), base.At+length, c, use); done || err != nil {
+			break
+		}
+	}
+	return done, err
+}
+
+func useIfWithin(ctx context.Context, then *replica.Reading, from, to int, c text.Conflict, use useOriginal) (done bool, err error) {
+	before, _, found := strings.Cut(then.Text.Text(then.At, from, to), c.Before)
+	if !found {
+		return false, nil
+	}
+	return use(ctx, then, from+utf8.RuneCountInString(before))
+}
+
+// effectOfWords is that of the rule for plain edits, and lists the words to check.
+func effectOfWords(p *sheet.Plan, c text.Conflict, words string) string {
+	rewrite.Apply(p, []text.Patch{{At: c.From, Delete: c.To - c.From, Insert: words}})
+	read.ListWordsOnly(p, c.From, words)
+	return effectWithin(p, c)
 }
 
 // effectOf is empty for a settlement that is too large to be more than words.
@@ -61,6 +139,10 @@ func effectOf(p, earlier *sheet.Plan, at int, c text.Conflict, words string) str
 	if operation.Settle(p, earlier, at, c, words) != nil || !slices.Equal(p.Patches(), []text.Patch{{At: c.From, Delete: c.To - c.From, Insert: words}}) {
 		return ""
 	}
+	return effectWithin(p, c)
+}
+
+func effectWithin(p *sheet.Plan, c text.Conflict) string {
 	if part, ok := p.AsOnePart(c.From, c.To); ok && len(part.Effect) <= reviews.MaxGuardedBytes {
 		return part.Effect
 	}

@@ -16,6 +16,7 @@ type Ops struct {
 	docs *docs.Ops
 
 	EffectOfSettling EffectOfSettling // is set by the part that reads old versions
+	IsWordsOnly      IsWordsOnly      // likewise
 
 	deciding        singleflight.Group
 	openSuggestions openSuggestions

@@ -30,6 +30,8 @@ type ReviewListing struct {
 	OnlyOpen    bool         // as in a review.Page
 	MarkNames   bool         // likewise
 	Reaching    bool         // likewise
+
+	ChecksStructure bool `json:",omitzero"` // of the first conflict
 }
 
 // ReviewPage says where a page of such a list is from.
@@ -106,6 +108,7 @@ type Thread struct {
 	Reply
 	From       int     `json:"from"`
 	To         int     `json:"to" jsonschema:"equal to from once its words are gone"`
+	Unsure     bool    `json:"unsure,omitzero" jsonschema:"its range is a guess: it is from before 0.3, and may be on other words, or empty though some of its own are left"`
 	Quote      string  `json:"quote" jsonschema:"the words as its author saw them, cut to 16,384 characters"`
 	Resolved   bool    `json:"resolved"`
 	ResolvedBy string  `json:"resolved_by,omitzero"`
@@ -183,7 +186,7 @@ func (o *Ops) commentsHere(ctx context.Context, q ReviewListing) (result Comment
 	}
 	result.ReviewPage, err = o.ReadReview(ctx, q, func(t review.Text, page *review.Page) {
 		for _, c := range t.Comments(page) {
-			item := Thread{Reply: replyOf(c.Remark), From: c.From, To: c.To, Quote: c.Quote, Resolved: c.Resolved, ResolvedBy: c.ResolvedBy}
+			item := Thread{Reply: replyOf(c.Remark), From: c.From, To: c.To, Unsure: c.IsUnsure, Quote: c.Quote, Resolved: c.Resolved, ResolvedBy: c.ResolvedBy}
 			for _, reply := range c.Replies {
 				item.Replies = append(item.Replies, replyOf(reply))
 			}

@@ -60,6 +60,8 @@ export interface Reply extends Byline {
 export interface Comment extends Reply {
   from: number;
   to: number;
+  /** Its range is a guess, since it is from before 0.3 and its first and last characters have gone. */
+  unsure?: boolean;
   quote: string;
   resolved: boolean;
   resolved_by?: string;
@@ -78,6 +80,8 @@ export interface Conflict {
   before?: string;
   /** Words may be missing from `original`, a rival or a wording. Settling with those would delete them. */
   cut?: boolean;
+  /** The original's formatting and cells are no longer known. Only a list with `check_structure` says so. */
+  words_only?: boolean;
 }
 
 export interface HistoryEntry extends Byline {
@@ -156,7 +160,7 @@ export class Review {
     return this.post(`suggestions/${idInPath(id)}/counter`, { base: version, text, author: this.author }, signal);
   }
 
-  conflicts(options: ListOptions = {}): AsyncGenerator<AtVersion<Conflict>> {
+  conflicts(options: ListOptions & { check_structure?: boolean } = {}): AsyncGenerator<AtVersion<Conflict>> {
     return this.list("conflicts", options);
   }
 

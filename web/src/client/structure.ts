@@ -69,6 +69,7 @@ export interface ItemToCheck {
     | "in_cell"
     | "new_clause"
     | "unseen"
+    | "words_only"
     | "unjudged"
     | "removed";
   /** What a reference would read if it followed its target. */

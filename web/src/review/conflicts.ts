@@ -10,6 +10,13 @@ import { action, byline, clip, openDialog, replacement } from "./parts";
 /** How many characters are shown on either side of a conflict. */
 const contextPoints = 140;
 
+/** How long Settle may wait to hear whether the original's formatting is known. The cluster lists the words if it is not. */
+const checkMs = 5000;
+
+const wordsOnlyQuestion =
+  "The original's formatting and table cells are no longer known, so a raised figure could come back flat. " +
+  "Settle with the words alone, and put them on the list To check?";
+
 export interface ConflictSource {
   mayDecide: boolean;
   decide(decision: Decision): Promise<void>;
@@ -83,11 +90,24 @@ export class ConflictDialog {
         return choice(byline(wording), wording.text, before, ...replacement(old, now), after);
       }),
     ];
-    const settle = action("Settle", "Saving…", () => this.settle(mark, text), true);
+    const isWordsOnly = this.source.mayDecide && this.isWordsOnly(mark);
+    const askAndSettle = async (words: string) => {
+      const bringsBack = words !== now.join("") && (words === whole || !now.join("").includes(words));
+      if (!bringsBack || !(await isWordsOnly) || confirm(wordsOnlyQuestion)) await this.settle(mark, words);
+    };
+    const settle = action("Settle", "Saving…", () => askAndSettle(text), true);
     this.status.textContent = `${plural(wordings.length, "change")} met in these words. All are in the text until someone chooses.`;
     if (cut) this.status.textContent += " They are too long or too many to show whole, so edit the words below. The history has them all.";
     this.body.replaceChildren(h("div", { class: "choices" }, ...choices), h("h3", {}, "The text will read"), inContext(result));
     if (this.source.mayDecide) this.body.append(h("div", { class: "row" }, box, settle));
+  }
+
+  /** It is false if no site says, so that a conflict can still be settled offline. */
+  private async isWordsOnly({ item: { from, version } }: ConflictMark): Promise<boolean> {
+    const { client, doc } = this.editor.session;
+    const options = { at: version, from, to: from, check_structure: true, signal: AbortSignal.timeout(checkMs) };
+    const first = await client.review(doc).conflicts(options).next().catch(() => undefined);
+    return first?.value?.words_only === true;
   }
 
   private async settle(mark: ConflictMark, text: string): Promise<void> {

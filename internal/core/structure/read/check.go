@@ -49,6 +49,7 @@ const (
 	InCell     Reason = "in_cell"     // a plain edit has put new lines in a table's first or last cells, and may have meant them to stand outside it
 	NewClause  Reason = "new_clause"  // a plain edit has put several lines before a heading, and had to choose which of them are headings
 	Unseen     Reason = "unseen"      // an edit moved some words while another formatted their paragraph
+	WordsOnly  Reason = "words_only"  // a settlement brought back some words, whose structure was no longer known
 	Unjudged   Reason = "unjudged"    // a reference is out of date, but 0.3 accepted its number from the other side, who may have typed it
 	Removed    Reason = "removed"     // a person removed it, and an edit that had not seen that brought it back with its words
 )

@@ -135,6 +135,16 @@ const (
 	mostNoted       = 50_000 // lines, as many as one request may change
 )
 
+// unknownWording is that of a register which a settlement has written.
+const unknownWording = "unknown"
+
+// ListWordsOnly lists the line in which some words begin, which a settlement has brought back without their structure.
+func ListWordsOnly(p *sheet.Plan, at int, words string) {
+	at += len(words) - len(strings.TrimLeft(words, "\n"))
+	quote, _ := sheet.CutRunes(strings.TrimSpace(words), longestMoved)
+	p.SetValue(looksKey(p.Sheet, p.ParagraphAt(at)), raced+moved+extent{wording: unknownWording}.String()+p.Edit()+"\n"+quote)
+}
+
 // formattingToCheck has an item on each such line. One that was moved, and that can no longer be told, is loose.
 func (d *Document) formattingToCheck() (items []Item) {
 	var lines map[string]sheet.Paragraph
@@ -155,7 +165,11 @@ func (d *Document) formattingToCheck() (items []Item) {
 		}
 		_, rest, _ := strings.Cut(move, "\n")
 		edit, words, _ := strings.Cut(rest, "\n")
-		if it := (Item{ID: key, Kind: Formatting, State: sheet.Loose.String(), Text: words, Edit: edit, Reason: Unseen}); found {
+		it := Item{ID: key, Kind: Formatting, State: sheet.Loose.String(), Text: words, Edit: edit, Reason: Unseen}
+		if extentIn(move).wording == unknownWording {
+			it.Reason = WordsOnly
+		}
+		if found {
 			items = append(items, d.itemOn(line.From, line.To, it))
 		} else if move[:1] == moved {
 			items = append(items, it)
