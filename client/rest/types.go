@@ -24,8 +24,8 @@ type AmendAnswer struct {
 }
 
 type AmendRequest struct {
-	Author   string  `json:"author,omitzero"` // with security on, only the credential's name
-	External *bool   `json:"external,omitzero"`
+	Author   string  `json:"author,omitzero"`   // with security on, only the credential's name
+	External *bool   `json:"external,omitzero"` // true is for its author, if that is a person; any editor may send false
 	ID       string  `json:"id,omitzero"`       // of this change, so that a late retry cannot undo a later one; or the header Idempotency-Key
 	Revision *int    `json:"revision,omitzero"` // as it was listed: the change is refused if there has been another since
 	Text     *string `json:"text,omitzero"`
@@ -182,7 +182,7 @@ type CommentAnswer struct {
 type CommentRequest struct {
 	Author   string `json:"author,omitzero"`   // with security on, only the credential's name
 	Base     string `json:"base,omitzero"`     // the version that from and to refer to; not for a reply
-	External bool   `json:"external,omitzero"` // lets it go to the other side in a Word file
+	External bool   `json:"external,omitzero"` // lets it go to the other side in a Word file; not for an agent
 	From     *int   `json:"from,omitzero"`
 	ID       string `json:"id"`                // chosen as an edit's is, and not that of any edit
 	ReplyTo  string `json:"reply_to,omitzero"` // the ID of a comment
@@ -413,14 +413,14 @@ type ItemToCheck struct {
 	At       *int     `json:"at,omitzero"` // absent if it is loose
 	Edit     string   `json:"edit"`        // the ID of the edit that left it so; empty if no one edit did
 	ID       string   `json:"id"`
-	Kind     string   `json:"kind"` // that of an object or a field; or bookmark, typed_reference, table, clause, or contents for a table of those
+	Kind     string   `json:"kind"` // that of an object or a field; or bookmark, typed_reference, table, clause, contents for a table of those, or file for the imported one
 	Reason   string   `json:"reason"`
 	Rivals   []string `json:"rivals,omitzero"`    // the other wordings that concurrent edits gave a note
 	State    string   `json:"state"`              // unsure if it is in the text, or loose if it has no place
 	TargetAt *int     `json:"target_at,omitzero"` // where the clause that a typed reference means begins
 	Text     string   `json:"text"`
 	To       int      `json:"to,omitzero"`    // where its words end, if it has any in the text
-	Value    string   `json:"value,omitzero"` // what a reference would read if it followed its target
+	Value    string   `json:"value,omitzero"` // what a reference would read if it followed its target, or an object with its tracked changes accepted
 }
 
 type KeptCatalog struct {
@@ -724,13 +724,60 @@ type PoolAnswer struct {
 type PreviewAnswer struct {
 	Changes   []SentChange  `json:"changes"`
 	Comments  []SentComment `json:"comments"`
-	Cut       bool          `json:"cut"`       // the file has more changes or comments than these
-	Overruled []Overruled   `json:"overruled"` // their undecided changes that go out as rejected by us
+	Cut       bool          `json:"cut"`               // the file has more changes or comments than these
+	Overruled []Overruled   `json:"overruled"`         // their undecided changes that go out as rejected by us
+	Unmarked  bool          `json:"unmarked,omitzero"` // the reply lacks the turn's mark and has untracked changes, so it may be another deal's file
 	Version   string        `json:"version"`
+	Warning   string        `json:"warning,omitzero"` // for a person to read before the next turn is sent
 	Withheld  struct {
 		Comments    int `json:"comments"`
 		Suggestions int `json:"suggestions"` // ours that are undecided
 	} `json:"withheld"`
+}
+
+type PrintedMargin struct {
+	Centre    []PrintedRun `json:"centre"`
+	Left      []PrintedRun `json:"left"`
+	Right     []PrintedRun `json:"right"`
+	Watermark string       `json:"watermark,omitzero"`
+}
+
+type PrintedMargins struct {
+	Even  PrintedMargin `json:"even"`
+	First PrintedMargin `json:"first"`
+	Usual PrintedMargin `json:"usual"`
+}
+
+type PrintedRun struct {
+	Count   string    `json:"count,omitzero"` // page or pages: the number that stands here
+	Crop    []float64 `json:"crop,omitzero"`  // the shares of the picture that are cut off at its left, top, right and bottom
+	Height  float64   `json:"height,omitzero"`
+	Picture string    `json:"picture,omitzero"` // a name in pictures
+	Text    string    `json:"text,omitzero"`
+	Undrawn string    `json:"undrawn,omitzero"` // what stands here that no browser can draw, such as a chart
+	Width   float64   `json:"width,omitzero"`   // in points
+}
+
+type PrintedSection struct {
+	FirstPage  *int           `json:"first_page,omitzero"` // the number of its first page, if numbering starts again
+	Footer     PrintedMargins `json:"footer"`
+	From       int            `json:"from"`
+	Header     PrintedMargins `json:"header"`
+	PageFormat string         `json:"page_format,omitzero"` // Word's name for the form of its page numbers
+}
+
+type Printout struct {
+	Objects map[string][]struct {
+		Count   string    `json:"count,omitzero"` // page or pages: the number that stands here
+		Crop    []float64 `json:"crop,omitzero"`  // the shares of the picture that are cut off at its left, top, right and bottom
+		Height  float64   `json:"height,omitzero"`
+		Picture string    `json:"picture,omitzero"` // a name in pictures
+		Text    string    `json:"text,omitzero"`
+		Undrawn string    `json:"undrawn,omitzero"` // what stands here that no browser can draw, such as a chart
+		Width   float64   `json:"width,omitzero"`   // in points
+	} `json:"objects"` // what each picture, text box, equation or embedded file shows, and the pictures of each note, by ID
+	Pictures map[string]string `json:"pictures"` // data URLs, by name
+	Sections []PrintedSection  `json:"sections"`
 }
 
 type ProblemAnswer struct {
@@ -753,6 +800,7 @@ type ReadAnswer struct {
 
 type Recognised struct {
 	How  string `json:"how"`           // mark if the file says so itself, only if there is no other turn, or else unknown
+	Ours bool   `json:"ours,omitzero"` // it is the very file that a turn gave, so ask a person whether they really sent it back
 	Turn string `json:"turn,omitzero"` // absent if it cannot be told
 }
 
@@ -808,9 +856,11 @@ type Reply struct {
 }
 
 type ReplyCounts struct {
-	Comments    int `json:"comments"` // with the replies to comments
-	Suggestions int `json:"suggestions"`
-	Untracked   int `json:"untracked"` // those of the suggestions that they did not track
+	Comments    int    `json:"comments"` // with the replies to comments
+	Suggestions int    `json:"suggestions"`
+	Unmarked    bool   `json:"unmarked,omitzero"` // the reply lacks the turn's mark and has untracked changes, so it may be another deal's file
+	Untracked   int    `json:"untracked"`         // those of the suggestions that they did not track
+	Warning     string `json:"warning,omitzero"`  // for a person to read before the next turn is sent
 }
 
 type ReserveAnswer struct {
@@ -1288,7 +1338,9 @@ type TurnReply struct {
 	ID          string    `json:"id"`
 	Suggestions int       `json:"suggestions"`
 	Time        time.Time `json:"time"`
-	Untracked   int       `json:"untracked"` // those of the suggestions that they did not track
+	Unmarked    bool      `json:"unmarked,omitzero"` // the reply lacks the turn's mark and has untracked changes, so it may be another deal's file
+	Untracked   int       `json:"untracked"`         // those of the suggestions that they did not track
+	Warning     string    `json:"warning,omitzero"`  // for a person to read before the next turn is sent
 }
 
 type TurnRequest struct {

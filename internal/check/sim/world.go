@@ -39,6 +39,7 @@ type World struct {
 	oracle
 	erasing
 	settings
+	upgrade
 
 	holdsCompute bool // no job that keeps a core busy may begin
 
@@ -65,6 +66,7 @@ type Setup struct {
 	Reviews   bool     // clients also propose, decide and comment
 	History   bool     // clients also read the history
 	Expires   bool     // IDs expire within the run
+	Upgrades  bool     // a newer format is turned on during the faults
 	Limit     int64
 	Period    time.Duration
 	Tuning    replica.Tuning

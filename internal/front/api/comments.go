@@ -1,6 +1,7 @@
 package api
 
 import (
+	"math"
 	"cmp"
 
 	"quillmesh.dev/quillmesh/internal/core/review"
@@ -15,7 +16,7 @@ type commentRequest struct {
 	From     *int   `json:"from,omitzero"`
 	To       *int   `json:"to,omitzero"`
 	ReplyTo  string `json:"reply_to,omitzero" jsonschema:"the ID of a comment"`
-	External bool   `json:"external,omitzero" jsonschema:"lets it go to the other side in a Word file"`
+	External bool   `json:"external,omitzero" jsonschema:"lets it go to the other side in a Word file; not for an agent"`
 	Author   string `json:"author,omitzero" jsonschema:"with security on, only the credential's name"`
 }
 
@@ -24,6 +25,8 @@ type commentAnswer struct {
 	Version   string `json:"version"`
 	Duplicate bool   `json:"duplicate"`
 }
+
+var errAgentShares = problem.New(problem.Forbidden, "only a person can let a comment go to the other side: leave external out")
 
 func (s *server) comment(c *call) error {
 	var request commentRequest
@@ -48,6 +51,8 @@ func (c *call) checkedComment(r commentRequest) (reviews.Comment, error) {
 		return comment, err
 	}
 	switch {
+	case r.External && author.Agent:
+		return comment, errAgentShares
 	case r.Text == "":
 		return comment, problem.New(problem.BadRequest, "a comment needs some text")
 	case r.ReplyTo != "":
@@ -61,7 +66,7 @@ func (c *call) checkedComment(r commentRequest) (reviews.Comment, error) {
 
 type amendRequest struct {
 	Text     *string `json:"text,omitzero"`
-	External *bool   `json:"external,omitzero"`
+	External *bool   `json:"external,omitzero" jsonschema:"true is for its author, if that is a person; any editor may send false"`
 	ID       string  `json:"id,omitzero" jsonschema:"of this change, so that a late retry cannot undo a later one; or the header Idempotency-Key"`
 	Revision *int    `json:"revision,omitzero" jsonschema:"as it was listed: the change is refused if there has been another since"`
 	Author   string  `json:"author,omitzero" jsonschema:"with security on, only the credential's name"`
@@ -106,6 +111,9 @@ func (s *server) amend(c *call, a reviews.Amendment, author string) (err error) 
 	if err != nil {
 		return err
 	}
+	if a.Author.Agent && a.External != nil && *a.External {
+		return errAgentShares
+	}
 	ack, err := reviews.AmendOp.Do(&c.req, a)
 	if err != nil {
 		return err
@@ -120,11 +128,21 @@ type resolvedAnswer struct {
 
 var resolveParameters = append([]parameter{{"key", "string", "of this request, so that a late retry cannot undo a later one"}}, actorParameters...)
 
+var repliesParameter = parameter{"replies", "integer", "how many the caller has read; an open thread that has more gets 412 changed"}
+
 func (s *server) resolve(c *call) error       { return c.setResolved(true) }
 func (s *server) reopenComment(c *call) error { return c.setResolved(false) }
 
 func (c *call) setResolved(resolved bool) error {
-	change := review.Resolution{Key: c.query().Get("key"), Reopens: !resolved}
+	q := c.query()
+	change := review.Resolution{Key: q.Get("key"), Reopens: !resolved}
+	var repliesRead *int
+	if q.Has("replies") {
+		repliesRead = new(q.number("replies", 0, 0, math.MaxInt))
+	}
+	if q.err != nil {
+		return q.err
+	}
 	if len(change.Key) > longestAmendmentKey {
 		return problem.New(problem.BadRequest, "a key may have up to %d bytes", longestAmendmentKey)
 	}
@@ -132,7 +150,8 @@ func (c *call) setResolved(resolved bool) error {
 	if err != nil {
 		return err
 	}
-	ack, err := reviews.ResolveOp.Do(&c.req, reviews.Resolution{Resolution: change, Doc: c.doc, Comment: id, Author: actor})
+	request := reviews.Resolution{Resolution: change, Doc: c.doc, Comment: id, Author: actor, RepliesRead: repliesRead}
+	ack, err := reviews.ResolveOp.Do(&c.req, request)
 	if err != nil {
 		return err
 	}

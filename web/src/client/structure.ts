@@ -71,8 +71,11 @@ export interface ItemToCheck {
     | "unseen"
     | "words_only"
     | "unjudged"
-    | "removed";
-  /** What a reference would read if it followed its target. */
+    | "removed"
+    | "tracked"
+    | "unread"
+    | "uncounted";
+  /** What a reference would read if it followed its target, or an object with its tracked changes accepted. */
   value?: string;
   /** Where the clause that a typed reference means begins. Placing it there makes it a live one. */
   target_at?: number;
