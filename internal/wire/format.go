@@ -29,6 +29,8 @@ const (
 	Base
 	// Extensions are the fields that entries, ops and dedup records keep in an Extension.
 	Extensions
+	// ChosenPlaces is the mark on an object's place that wins over a concurrent move of its former words.
+	ChosenPlaces
 )
 
 // features is the one table of what each format turns on. A released format gets no more rows.
@@ -36,9 +38,10 @@ var features = map[Feature]struct {
 	name   string // for the client that is refused
 	format Format
 }{
-	unnamed:    {"this", never},
-	Base:       {"this", BaseFormat},
-	Extensions: {"a new field of a stored record", 13},
+	unnamed:      {"this", never},
+	Base:         {"this", BaseFormat},
+	Extensions:   {"a new field of a stored record", 13},
+	ChosenPlaces: {"a place that outlasts a concurrent move", 13},
 }
 
 // Format is the one that turns the feature on.

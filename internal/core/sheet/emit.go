@@ -32,8 +32,10 @@ func (p *Plan) Emit(strength text.Strength) Difference {
 	p.draft.writes.Ascend(func(w text.Write) bool {
 		if id, isPlace := strings.CutPrefix(w.Key, placePrefix); isPlace {
 			if object, hasMoved := moved[ID(id)]; hasMoved {
-				values.Writes = append(values.Writes, w)
-				p.repin(&d, object, decodePlacement(w.Value))
+				is := decodePlacement(w.Value)
+				is.isChosen = p.choosesPlaces && strength == text.Editing && is.state == Firm && !object.isOnNew
+				values.Writes = append(values.Writes, text.Write{Key: w.Key, Value: is.encode()})
+				p.repin(&d, object.Object, is)
 			}
 		} else if !p.baseHas(w) {
 			values.Writes = append(values.Writes, w)
@@ -44,7 +46,7 @@ func (p *Plan) Emit(strength text.Strength) Difference {
 		key := placePrefix + string(id)
 		place, token := p.Base().choosePlace(id, p.Base().source.Heads(key))
 		if _, hasMoved := moved[id]; !hasMoved && place.State != Gone {
-			values.Writes = append(values.Writes, text.Write{Key: key, Value: placement{place.State, place.Order, token, place.By}.encode()})
+			values.Writes = append(values.Writes, text.Write{Key: key, Value: placement{place.State, place.Order, token, place.By, false}.encode()})
 		}
 	}
 	if len(values.Looks)+len(values.Paints)+len(values.Writes) > 0 {
@@ -114,8 +116,13 @@ func (p *Plan) baseHas(w text.Write) bool {
 	return len(heads) <= 1 && valueOf(heads) == w.Value
 }
 
+type movedObject struct {
+	Object
+	isOnNew bool // its character is one that the plan inserts
+}
+
 // movedObjects returns the objects whose places differ from those in the base.
-func (p *Plan) movedObjects() map[ID]Object {
+func (p *Plan) movedObjects() map[ID]movedObject {
 	type pinned struct {
 		text.Pin
 		baseChar int
@@ -136,7 +143,7 @@ func (p *Plan) movedObjects() map[ID]Object {
 	}
 	note(p.draft.endPins, p.Len(), p.Base().Len())
 
-	moved := map[ID]Object{}
+	moved := map[ID]movedObject{}
 	p.draft.writes.AscendGreaterOrEqual(text.Write{Key: placePrefix}, func(w text.Write) bool {
 		name, isPlace := strings.CutPrefix(w.Key, placePrefix)
 		if !isPlace {
@@ -146,7 +153,7 @@ func (p *Plan) movedObjects() map[ID]Object {
 		was, pin := p.Base().Place(id), pins[pinName{id, is.token}]
 		sameSpot := !is.state.IsPlaced() || was.Char() == pin.baseChar && was.Side == pin.Side && was.Order == is.order
 		if was.State != is.state || !sameSpot || is.state != Firm && was.By != is.by {
-			moved[id] = Object{id, Place{State: is.state, At: pin.At, Side: pin.Side}}
+			moved[id] = movedObject{Object{id, Place{State: is.state, At: pin.At, Side: pin.Side}}, pin.baseChar == isNew}
 		}
 		return true
 	})

@@ -80,6 +80,8 @@ type placement struct {
 	order int
 	token uint64
 	by    string
+	// isChosen beats a rival of the same state. Only format 13 has it: see Plan.ChoosePlaces.
+	isChosen bool
 }
 
 func (p placement) encode() string {
@@ -88,12 +90,15 @@ func (p placement) encode() string {
 	w.Int(int64(p.order))
 	w.Uint(p.token)
 	w.Text(p.by)
+	if p.isChosen {
+		w.Bool(true)
+	}
 	return string(w)
 }
 
 func decodePlacement(value string) placement {
 	r := wire.NewReader([]byte(value))
-	return placement{State(r.Below(uint64(Firm) + 1)), int(r.Int()), r.Uint(), r.Text()}
+	return placement{State(r.Below(uint64(Firm) + 1)), int(r.Int()), r.Uint(), r.Text(), len(r.Rest()) > 0}
 }
 
 // pinName tells one placement of an object from its rivals.
@@ -179,6 +184,7 @@ func (s *Sheet) Place(id ID) Place {
 // choosePlace decides among concurrent placements, and returns the winner's token too.
 // One whose character has been deleted, by an edit that did not know of it, is Loose.
 func (s *Sheet) choosePlace(id ID, heads []text.Head) (best Place, token uint64) {
+	isChosen := false
 	for i, head := range heads {
 		if head.Strength == text.Converting && heads[0].Strength != text.Converting {
 			break // It says only where the object was before any other.
@@ -195,8 +201,8 @@ func (s *Sheet) choosePlace(id ID, heads []text.Head) (best Place, token uint64)
 		if place.State == Firm || place.State == Gone {
 			place.By = ""
 		}
-		if i == 0 || place.State > best.State {
-			best, token = place, p.token
+		if i == 0 || place.State > best.State || place.State == best.State && p.isChosen && !isChosen {
+			best, token, isChosen = place, p.token, p.isChosen
 		}
 	}
 	return best, token

@@ -22,7 +22,13 @@ type Plan struct {
 	// uses counts the paragraphs that answer to each ID. It is nil until it is needed.
 	uses map[ID]int
 	held []ID // see HoldPlace
+
+	choosesPlaces bool
 }
+
+// ChoosePlaces makes each sure place that the plan gives on a character of its base beat a concurrent one that only
+// carried the object along with its words. Earlier builds would choose otherwise, so it needs wire.ChosenPlaces.
+func (p *Plan) ChoosePlaces() { p.choosesPlaces = true }
 
 // NewPlan begins the edit with an ID. New names are drawn from the key, which no other edit of the document may have.
 func NewPlan(base *Sheet, edit string, key uint64) *Plan {

@@ -70,6 +70,9 @@ func (o *Ops) editHere(ctx context.Context, q Edit) (edited Edited, err error) {
 	edited.State = reviews.Applied
 	edited.Ack, err = o.docs.Write(ctx, edit, func(edit *docs.Edit) error {
 		return o.withPlan(ctx, edit, q.Change, func(v *stored.Version, p *sheet.Plan, result operation.Result) []memory.Piece {
+			if o.node.Format().Has(wire.ChosenPlaces) {
+				p.ChoosePlaces()
+			}
 			var body text.Edit
 			v.Emit(p, result.Strength, &body)
 			body.Retypes = q.Retypes
