@@ -106,7 +106,11 @@ export class ConflictDialog {
   private async isWordsOnly({ item: { from, version } }: ConflictMark): Promise<boolean> {
     const { client, doc } = this.editor.session;
     const options = { at: version, from, to: from, check_structure: true, signal: AbortSignal.timeout(checkMs) };
-    const first = await client.review(doc).conflicts(options).next().catch(() => undefined);
+    const first = await client
+      .review(doc)
+      .conflicts(options)
+      .next()
+      .catch(() => undefined);
     return first?.value?.words_only === true;
   }
 

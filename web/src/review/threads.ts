@@ -73,7 +73,10 @@ export class Threads {
       `Comment by ${authorName(item.author)}`,
       this.remark(boxes, item),
       item.unsure === true && h("p", { class: "warning" }, `Its place is unsure. It was on: “${clip(item.quote, 200)}”`),
-      words === "gone" && !item.unsure && item.quote !== "" && h("p", { class: "warning" }, `On words that are gone: “${clip(item.quote, 200)}”`),
+      words === "gone" &&
+        !item.unsure &&
+        item.quote !== "" &&
+        h("p", { class: "warning" }, `On words that are gone: “${clip(item.quote, 200)}”`),
       words === "proposed" && item.quote !== "" && h("p", { class: "reason" }, `On words that they propose: “${clip(item.quote, 200)}”`),
       ...(item.replies ?? []).map((reply) => this.remark(boxes, reply)),
       item.resolved && h("p", { class: "reason" }, item.resolved_by ? `Resolved by ${authorName(item.resolved_by)}` : "Resolved"),
