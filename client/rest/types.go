@@ -164,13 +164,14 @@ type ClauseParagraph struct {
 }
 
 type ClusterAnswer struct {
-	Backfilled bool          `json:"backfilled"`      // every replica at this site is a full copy, none is moving, and their nodes and this one have the whole audit log
-	Clocks     []string      `json:"clocks,omitzero"` // a warning for each clock that disagrees with the cluster's time
-	Node       string        `json:"node"`
-	Ready      bool          `json:"ready"`
-	Site       string        `json:"site"`
-	Sites      []SiteSummary `json:"sites"`
-	Waiting    []string      `json:"waiting,omitzero"`
+	Backfilled    bool          `json:"backfilled"`      // every replica at this site is a full copy, none is moving, and their nodes and this one have the whole audit log
+	Clocks        []string      `json:"clocks,omitzero"` // a warning for each clock that disagrees with the cluster's time
+	Node          string        `json:"node"`
+	Ready         bool          `json:"ready"`
+	Site          string        `json:"site"`
+	Sites         []SiteSummary `json:"sites"`
+	Waiting       []string      `json:"waiting,omitzero"`
+	WaitingShards int           `json:"waiting_shards,omitzero"` // how many of the 64 shards take no edits at this site
 }
 
 type CommentAnswer struct {
@@ -199,14 +200,15 @@ type CommentsAnswer struct {
 }
 
 type Conflict struct {
-	Before   *string           `json:"before,omitzero"` // the whole range as it read before any side wrote, unless the conflict is crowded
-	Cut      bool              `json:"cut,omitzero"`    // words may be missing from original, a rival or a wording, so do not settle with those
-	From     int               `json:"from"`
-	ID       string            `json:"id"`
-	Original string            `json:"original"` // the words that the rivals deleted, with an ellipsis between pieces
-	Rivals   []Rival           `json:"rivals"`   // the latest 20 edits, earliest first, with what each inserted
-	To       int               `json:"to"`
-	Wordings []ConflictWording `json:"wordings"` // the whole range as it would read had only one side written, for each of the latest 20 sides
+	Before    *string           `json:"before,omitzero"` // the whole range as it read before any side wrote, unless the conflict is crowded
+	Cut       bool              `json:"cut,omitzero"`    // words may be missing from original, a rival or a wording, so do not settle with those
+	From      int               `json:"from"`
+	ID        string            `json:"id"`
+	Original  string            `json:"original"` // the words that the rivals deleted, with an ellipsis between pieces
+	Rivals    []Rival           `json:"rivals"`   // the latest 20 edits, earliest first, with what each inserted
+	To        int               `json:"to"`
+	Wordings  []ConflictWording `json:"wordings"`            // the whole range as it would read had only one side written, for each of the latest 20 sides
+	WordsOnly bool              `json:"words_only,omitzero"` // only with check_structure: the original's formatting and cells are no longer known, so a settlement brings back only its words, and lists them to check
 }
 
 type ConflictWording struct {
@@ -1065,8 +1067,9 @@ type SiteRequest struct {
 }
 
 type SiteSummary struct {
-	Behind  int64         `json:"behind"` // entries that it lacks
-	LagMS   int64         `json:"lag_ms"` // for this node's own site, its staleness; for another, the one-way delay
+	Awaited bool          `json:"awaited,omitzero"` // shards here take no edits until a silent node of that site answers
+	Behind  int64         `json:"behind"`           // entries that it lacks
+	LagMS   int64         `json:"lag_ms"`           // for this node's own site, its staleness; for another, the one-way delay
 	Name    string        `json:"name"`
 	Nodes   []NodeSummary `json:"nodes"`
 	Relayed bool          `json:"relayed,omitzero"` // reached only through the third site
@@ -1297,7 +1300,8 @@ type Thread struct {
 	Revision   int       `json:"revision"` // how often its author has changed it
 	Text       string    `json:"text"`
 	Time       time.Time `json:"time"`
-	To         int       `json:"to"` // equal to from once its words are gone
+	To         int       `json:"to"`              // equal to from once its words are gone
+	Unsure     bool      `json:"unsure,omitzero"` // its range is a guess: it is from before 0.3, and may be on other words, or empty though some of its own are left
 }
 
 type TitleAnswer struct {

@@ -11,11 +11,15 @@ import (
 	"quillmesh.dev/quillmesh/internal/lab/labtest"
 )
 
-// The first and the third site take their edits at once. The first is cut off as soon as both have answered.
+var farApart = lab.Triangle(100*time.Millisecond, 100*time.Millisecond, 200*time.Millisecond)
+
 func TestFormattingThatTwoSitesRacedForIsListed(t *testing.T) {
 	t.Parallel()
-	const delay = 100 * time.Millisecond
-	cluster := labtest.Start(t, lab.Config{Delays: new(lab.Triangle(delay, delay, 2*delay))})
+	raceWithFormatting(t, labtest.Start(t, lab.Config{Delays: &farApart}))
+}
+
+// raceWithFormatting has the first and the third site take their edits at once, and then cuts the first off.
+func raceWithFormatting(t *testing.T, cluster *lab.Cluster) {
 	var all sites
 	for _, n := range cluster.Nodes {
 		all = append(all, &rig{T: t, url: n.URL})
@@ -59,8 +63,8 @@ func TestFormattingThatTwoSitesRacedForIsListed(t *testing.T) {
 		}
 	}
 	cluster.Isolate(cluster.Nodes[:1], lab.Silent)
-	wantLists(all[2])
 	wantLists(all[1])
+	wantLists(all[2])
 	cluster.Heal()
 	wantLists(all[0])
 	if lost == 0 {

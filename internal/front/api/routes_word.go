@@ -1,6 +1,7 @@
 package api
 
 import (
+	"quillmesh.dev/quillmesh/internal/formats/docx"
 	"quillmesh.dev/quillmesh/internal/ops/word"
 )
 

@@ -221,6 +221,8 @@ export interface ClusterAnswer {
   site: string;
   sites: SiteSummary[];
   waiting?: string[];
+  /** how many of the 64 shards take no edits at this site */
+  waiting_shards?: number;
 }
 
 export interface CommentAnswer {
@@ -269,6 +271,8 @@ export interface Conflict {
   to: number;
   /** the whole range as it would read had only one side written, for each of the latest 20 sides */
   wordings: ConflictWording[];
+  /** only with check_structure: the original's formatting and cells are no longer known, so a settlement brings back only its words, and lists them to check */
+  words_only?: boolean;
 }
 
 export interface ConflictWording {
@@ -1322,6 +1326,8 @@ export interface SiteRequest {
 }
 
 export interface SiteSummary {
+  /** shards here take no edits until a silent node of that site answers */
+  awaited?: boolean;
   /** entries that it lacks */
   behind: number;
   /** for this node's own site, its staleness; for another, the one-way delay */
@@ -1627,6 +1633,8 @@ export interface Thread {
   time: string;
   /** equal to from once its words are gone */
   to: number;
+  /** its range is a guess: it is from before 0.3, and may be on other words, or empty though some of its own are left */
+  unsure?: boolean;
 }
 
 export interface TitleAnswer {

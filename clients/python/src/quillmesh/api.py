@@ -248,6 +248,7 @@ Thread = TypedDict("Thread", {
     "text": str,
     "time": str,
     "to": int,
+    "unsure": NotRequired[bool],
 })
 
 Heading = TypedDict("Heading", {
@@ -354,6 +355,7 @@ NodeSummary = TypedDict("NodeSummary", {
 })
 
 SiteSummary = TypedDict("SiteSummary", {
+    "awaited": NotRequired[bool],
     "behind": int,
     "lag_ms": int,
     "name": str,
@@ -371,6 +373,7 @@ ClusterAnswer = TypedDict("ClusterAnswer", {
     "site": str,
     "sites": list[SiteSummary],
     "waiting": NotRequired[list[str]],
+    "waiting_shards": NotRequired[int],
 })
 
 CommentAnswer = TypedDict("CommentAnswer", {
@@ -420,6 +423,7 @@ Conflict = TypedDict("Conflict", {
     "rivals": list[Rival],
     "to": int,
     "wordings": list[ConflictWording],
+    "words_only": NotRequired[bool],
 })
 
 ConflictsAnswer = TypedDict("ConflictsAnswer", {
@@ -1485,11 +1489,12 @@ class Calls(ABC):
         at: str | None = None,
         fresh: bool | None = None,
         limit: int | None = None,
+        check_structure: bool | None = None,
     ) -> ConflictsAnswer:
         """List the conflicts that nobody has settled, in pages."""
         return cast(ConflictsAnswer, self._call(
             "GET", "/v1/docs/{doc}/conflicts", {"doc": doc},
-            query={"from": from_, "to": to, "after": after, "at": at, "fresh": fresh, "limit": limit},
+            query={"from": from_, "to": to, "after": after, "at": at, "fresh": fresh, "limit": limit, "check_structure": check_structure},
             body={},
         ))
 
