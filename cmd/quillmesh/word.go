@@ -43,7 +43,7 @@ func exportWord(ctx context.Context, c *client.Client, doc, path string, options
 	var file bytes.Buffer
 	err := c.ExportWordWith(ctx, doc, options, &file)
 	if client.Code(err) == client.Unsettled {
-		return errUnsettled(doc)
+		return fmt.Errorf("%w\nNo file was written. Add --force, or see: quillmesh to-check %[2]s, and quillmesh conflicts %[2]s", err, doc)
 	}
 	if err != nil {
 		return err
@@ -56,10 +56,6 @@ func exportWord(ctx context.Context, c *client.Client, doc, path string, options
 		return err
 	}
 	return warnOfItemsToCheck(ctx, c, doc)
-}
-
-func errUnsettled(doc string) error {
-	return fmt.Errorf("%s has rival wordings that nobody has settled, or items to check, so no file was written. Add --force, or see: quillmesh to-check %[1]s, and quillmesh conflicts %[1]s", doc)
 }
 
 // warnOfItemsToCheck is needed since a file leaves out what is loose, and does not mark what is unsure.

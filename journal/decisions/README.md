@@ -65,6 +65,7 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
   **Partly replaced:** the pins, by [Word files on sheets](word-on-sheets.md): an export that weaves one sheet, hidden words as objects, and what Word shows.
 - [What goes out](what-goes-out.md): internal comments, amendments that need no order, and pruning the kept file by what the export refers to.
 - [Turns of a negotiation](turns.md): comparing files and not histories, one step at a time, and what an editor changes by saving.
+- [The check of a finished Word file](self-check.md): reading a turn or a clean export again, its false alarms and its cost.
 
 ## The pool
 

@@ -16,6 +16,8 @@ type Text struct {
 type Block struct {
 	Span
 	Parts []Block
+	// Look tells apart paragraphs that have the same words. It may be 0.
+	Look uint64
 }
 
 func (b Block) isTable() bool { return b.Parts != nil }
@@ -89,10 +91,14 @@ func (c *comparer) replace(old, new Span) {
 
 // unequal gives the ranges of blocks that differ. Blank paragraphs are too alike to part two of those.
 func (c *comparer) unequal(old, new run) (gaps []Hunk) {
-	keys := new.keys(c.new)
-	for a, b := range redline.Unequal(old.keys(c.old), keys, mostSteps) {
+	oldKeys, keys := old.keys(c.old), new.keys(c.new)
+	for a, b := range redline.Unequal(oldKeys, keys, mostSteps) {
 		gaps = append(gaps, Hunk{Old: Span{a[0], a[1]}, New: Span{b[0], b[1]}})
 	}
+	slideByLooks(gaps, old.all, new.all, oldKeys)
+	gaps = Invert(gaps)
+	slideByLooks(gaps, new.all, old.all, keys)
+	gaps = Invert(gaps)
 	c.widenToTwins(gaps, new, keys)
 	return Join(gaps, func(a, b Hunk) bool { return old.cut(a.Old.To, b.Old.From).span().Len() == b.Old.From-a.Old.To })
 }

@@ -194,6 +194,11 @@ func BenchmarkTurns(b *testing.B) {
 				n.send()
 			}
 		})
+		b.Run(fmt.Sprint("send-and-check-", changes), func(b *testing.B) {
+			for b.ReportAllocs(); b.Loop(); {
+				n.want("the fault", n.faultOfTurn(n.send()), "")
+			}
+		})
 		other := counterpartyWith(b, n.send(), rand.New(rand.NewPCG(1, 1)))
 		runs := strings.SplitAfter(other.parts[mainPart], "</w:t></w:r>")
 		for i := range changes {

@@ -74,7 +74,7 @@ func (im *importer) readBody() (*bodyReader, error) {
 	body := s.Enter()
 	b.origin.prologue = prologue + body.Open()
 	b.blocks()
-	b.keepMark(false)
+	b.keepMark(b.wouldLeaveLastWordsUnended())
 	end := cmp.Or(s.Leave(), body.Close())
 	b.origin.epilogue = b.takeStrays(0) + end + b.until(func(string) bool { return false }) + s.Leave() + s.End()
 	if s.Err() != nil {

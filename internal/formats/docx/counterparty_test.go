@@ -281,15 +281,8 @@ func (e *tree) child(path ...string) *tree {
 
 // resolved has each note in brackets at its mark, each cell ended by |, each row by ‖, and then the words of the headers.
 func resolved(t testing.TB, file []byte, accepts func(author string) bool) string {
-	parts, r := partsOf(t, file), &resolver{accepts: accepts, notes: map[string]*tree{}}
-	for _, kind := range []string{"footnote", "endnote"} {
-		if root := treeOf(parts["word/"+kind+"s.xml"]); root != nil {
-			for _, note := range root.Children {
-				r.notes[kind+"Reference"+note.attr("id")] = note
-			}
-		}
-	}
-	r.write(treeOf(parts[mainPart]))
+	parts, r := partsOf(t, file), &resolver{accepts: accepts}
+	body := r.bodyOf(parts)
 	var headers []string
 	for name, part := range parts {
 		if headerName.MatchString(name) {
@@ -298,7 +291,20 @@ func resolved(t testing.TB, file []byte, accepts func(author string) bool) strin
 	}
 	slices.Sort(headers)
 	// Word needs a paragraph behind a table and in an empty file, whatever is decided.
-	return strings.NewReplacer("‖\n|", "‖|", "‖\n§", "‖§").Replace(cmp.Or(r.out.String(), "\n")+"§") + strings.TrimPrefix(strings.Join(slices.Compact(headers), "§"), "§")
+	return strings.NewReplacer("‖\n|", "‖|", "‖\n§", "‖§").Replace(cmp.Or(body, "\n")+"§") + strings.TrimPrefix(strings.Join(slices.Compact(headers), "§"), "§")
+}
+
+func (r *resolver) bodyOf(parts map[string]string) string {
+	r.notes = map[string]*tree{}
+	for _, kind := range []string{"footnote", "endnote"} {
+		if root := treeOf(parts["word/"+kind+"s.xml"]); root != nil {
+			for _, note := range root.Children {
+				r.notes[kind+"Reference"+note.attr("id")] = note
+			}
+		}
+	}
+	r.write(treeOf(parts[mainPart]))
+	return r.out.String()
 }
 
 func (r *resolver) wordsOf(part *tree) string {

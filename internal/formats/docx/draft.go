@@ -337,7 +337,7 @@ func (d *draft) viewOf(shows func(atom int) bool) *view {
 		if a := &d.atoms[i]; shows(i) {
 			v.shown, v.starts = append(v.shown, int32(i)), append(v.starts, words.Len())
 			if words.WriteString(a.key); a.key == "\n" {
-				paragraphs, from = append(paragraphs, placedBlock{collate.Span{From: from, To: words.Len()}, withoutWrappers(d.lineOf(a).path)}), words.Len()
+				paragraphs, from = append(paragraphs, d.blockOf(a, collate.Span{From: from, To: words.Len()})), words.Len()
 			}
 		}
 	}
@@ -346,8 +346,17 @@ func (d *draft) viewOf(shows func(atom int) bool) *view {
 }
 
 type placedBlock struct {
-	collate.Span
+	collate.Block
 	path []grid.Container
+}
+
+// blockOf gives a blank paragraph no look, since those are too alike for that to tell which is which.
+func (d *draft) blockOf(end *atom, words collate.Span) placedBlock {
+	b := placedBlock{collate.Block{Span: words}, withoutWrappers(d.lineOf(end).path)}
+	if words.Len() > 1 {
+		b.Look = uint64(vocab.DefOf(d.lineOf(end).props))
+	}
+	return b
 }
 
 func withoutWrappers(path []grid.Container) []grid.Container {
@@ -361,12 +370,12 @@ func withoutWrappers(path []grid.Container) []grid.Container {
 func blocksOf(paragraphs []placedBlock, depth int) (blocks []collate.Block) {
 	for len(paragraphs) > 0 {
 		first, n := paragraphs[0], 1
-		b := collate.Block{Span: first.Span}
+		b := first.Block
 		if len(first.path) > depth {
 			for n < len(paragraphs) && len(paragraphs[n].path) > depth && paragraphs[n].path[depth] == first.path[depth] {
 				n++
 			}
-			b.To, b.Parts = paragraphs[n-1].To, blocksOf(paragraphs[:n], depth+1)
+			b.To, b.Look, b.Parts = paragraphs[n-1].To, 0, blocksOf(paragraphs[:n], depth+1)
 		}
 		blocks, paragraphs = append(blocks, b), paragraphs[n:]
 	}

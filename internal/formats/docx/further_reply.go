@@ -24,6 +24,7 @@ func (r *receiver) dropRepeats() error {
 	if r.Previous == nil || len(r.going()) == 0 && !slices.ContainsFunc(r.made, func(s *review.Suggestion) bool { return !known[s.ID] }) {
 		return nil
 	}
+	r.accepted = nil
 	reply := r.Reply
 	reply.Files = func() (sent, returned *Reading, err error) {
 		returned, err = r.Previous()

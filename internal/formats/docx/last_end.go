@@ -83,6 +83,16 @@ func (w *weave) impliesEnd(ended []line, last line, shows func(tracking) bool) b
 	return w.needsLastLine(last, above)
 }
 
+// wouldLeaveLastWordsUnended is true if all the ends behind something that stays are tracked as deleted. Word keeps the file's last.
+func (b *bodyReader) wouldLeaveLastWordsUnended() bool {
+	for _, t := range slices.Backward(b.tokens) {
+		if t.deleted == nil && (t.kind != itemToken || vocab.IsShown(t.itemType)) {
+			return t.kind != endToken
+		}
+	}
+	return false
+}
+
 func (r *receiver) impliesLastEnd() bool {
 	end := r.agreed.atomAt(len(r.agreed.Words) - 1)
 	return end != nil && r.weave.agreedOffset(r.agreed.lineOf(end).end) >= r.doc.Sheet.Len()

@@ -8,11 +8,10 @@ import (
 	"quillmesh.dev/quillmesh/internal/check/known"
 )
 
-func TestBugAFewRandomDealsBreakALaw(t *testing.T) {
-	known.Bug(t, "turn-edges-1", "was outdated|rejecting ours and accepting theirs has|accepting all their suggestions has|the list after the same file came back")
+func TestBugAFewRandomDealsListAChangeNeedlessly(t *testing.T) {
+	known.Bug(t, "turn-edges-1", "was outdated|the list after the same file came back")
 	for _, seed := range []uint64{
-		102859, 220315, 225864, 300694, 303983, 305536, 309408, 311024, 315742, 320501, 320662,
-		320751, 325726, 327017, 401722, 402971, 403117, 404468, 405060, 407343, 413860, 416474,
+		102859, 220315, 225864, 300694, 303983, 315742, 320501, 320662, 320751, 327017, 401722, 413860, 416474,
 	} {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) { playDeal(t, seed, &tally{counts: map[string]int{}}) })
 	}

@@ -31,7 +31,9 @@ func (r *revision) within(move *revision) *revision {
 		return cmp.Or(r, move)
 	}
 	moved := *r
-	moved.movedBy = move
+	if moved.movedBy = move; move.author == r.author { // Their cell in our row lies between the two, and must not hide ours.
+		moved.movedBy = cmp.Or(r.movedBy, move.movedBy, move)
+	}
 	return &moved
 }
 
@@ -134,7 +136,7 @@ func (b *bodyReader) add(t token) {
 
 // addWords joins runs that have one format.
 func (b *bodyReader) addWords(words string, format property.Def, isHidden bool, t tracking) {
-	if format != b.wordsToken.format || isHidden != b.wordsToken.isHidden || !t.same(b.wordsToken.tracking) {
+	if last := b.wordsToken; format != last.format || isHidden != last.isHidden || !t.same(last.tracking) || !sameRevision(t.movedBy(), last.movedBy()) {
 		b.flushWords()
 	}
 	b.takeTie(t)

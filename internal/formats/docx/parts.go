@@ -33,7 +33,7 @@ func (e *exporter) updateParts() error {
 			err = e.file.Put(content.Get(vocab.TargetKey), xmlHeader+xml)
 		}
 	}
-	if e.turn != nil && err == nil {
+	if err = cmp.Or(err, e.emptyUnshownHeaders()); e.turn != nil && err == nil {
 		err = e.turn.trackHeaders()
 	}
 	return err

@@ -19,8 +19,10 @@ type TurnPreview struct {
 		Comments    int `json:"comments"`
 	} `json:"withheld"`
 
-	bytes    int
-	encloses bool
+	bytes           int
+	encloses        bool
+	formsAreObjects bool           // see hasTextInForms
+	fillers         []collate.Span // of their wording: the empty cells and paragraphs that the file leaves out
 }
 
 // Encloses reports whether our draft has an embedded document, which goes out unread, or a file that it shows as an icon, which stays behind.

@@ -137,7 +137,7 @@ func (p *pruner) keeps(part string, r ooxml.Relationship) bool {
 // finish is for after the main part and the comments. It prunes the others, and returns the names of those dropped, as the content types give them.
 func (p *pruner) finish(out *ooxml.Copy) (dropped map[string]bool) {
 	p.begin("")
-	p.findSeparators()
+	p.err = cmp.Or(p.err, p.eachSeparator(func(n *ooxml.Node) { p.noteReference(n.Name, n) }))
 	for _, r := range p.related {
 		switch {
 		case r.Type == "footnotes" || r.Type == "endnotes":
@@ -184,15 +184,15 @@ func (p *pruner) isNeeded(part string, r ooxml.Relationship) bool {
 	return namedParts[r.Type] || unnamedParts[r.Type] || r.Type == "comments" || r.Type == "commentsExtended"
 }
 
-// findSeparators is for the notes that the settings name, which need not have a type.
-func (p *pruner) findSeparators() {
-	p.err = cmp.Or(p.err, p.Each(p.part("settings"), func(setting *ooxml.Node) {
+// eachSeparator is for the notes that the settings name, which need not have a type.
+func (f file) eachSeparator(visit func(*ooxml.Node)) error {
+	return f.Each(f.part("settings"), func(setting *ooxml.Node) {
 		for n := range setting.Children() {
 			if isNote(n) {
-				p.noteReference(n.Name, n)
+				visit(n)
 			}
 		}
-	}))
+	})
 }
 
 func isNote(n *ooxml.Node) bool { return n.Name == "footnote" || n.Name == "endnote" }

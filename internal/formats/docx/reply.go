@@ -88,9 +88,13 @@ type receiver struct {
 	numbers int            // given to suggestions
 	Received
 
-	isInDoubt bool // their file may be another deal's, so its comments are held back
+	isInDoubt     bool // their file may be another deal's, so its comments are held back
+	hasLostObject bool // a notice says that one of theirs cannot be taken over
 
 	isRecordedAgain map[*review.Suggestion]bool // see keepIdentities
+
+	pending  []*alteration // see withAllAccepted
+	accepted *sheet.Sheet
 
 	repeated []*review.Suggestion          // see dropRepeats
 	looks    map[*review.Suggestion]string // see lookOf: for those that were made of their words
@@ -105,7 +109,7 @@ func Receive(ctx context.Context, doc Document, reviewed review.Text, plan *shee
 	r, err := compareReply(ctx, doc, reviewed, plan, reply)
 	if err == nil {
 		r.HasUntracked = r.hasUntracked()
-		err = r.dropRepeats()
+		err = cmp.Or(r.noticeWrongResult(), r.dropRepeats(), ctx.Err())
 	}
 	if err != nil {
 		return Received{}, err
@@ -216,6 +220,7 @@ func (r *receiver) compare() error {
 	into := *now
 	into.doc = read.Open(r.plan.Sheet) // That has the lists which the translator defines.
 	r.translator = newTranslator(returned, &into, r.plan, common)
+	r.translator.sent = sent
 	r.translator.learnSent(asSent)
 	r.translator.isComputed = r.theirNumbers()
 	return nil

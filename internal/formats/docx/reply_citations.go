@@ -45,19 +45,24 @@ func (r *receiver) recordCitations() {
 }
 
 // withAllAccepted gives their pending changes of words, in order, and the sheet that accepting those leaves.
+// It is worked out once, unless dropRepeats changes which those are.
 func (r *receiver) withAllAccepted() ([]*alteration, *sheet.Sheet) {
+	if r.accepted != nil {
+		return r.pending, r.accepted
+	}
 	staying := slices.DeleteFunc(slices.Clone(r.earlier), func(s *review.Suggestion) bool { return !r.stays[s] || s.Outdated })
 	ofWords := slices.DeleteFunc(append(staying, r.made...), func(s *review.Suggestion) bool { return s.Guards[0].Effect != "" || isMadeOutdated(s) })
 	changes, _ := alterationsOf(r.ctx, r.agreed.doc, nil, ofWords)
-	accepted := sheet.NewPlan(r.plan.Sheet, "", unloggedKey)
+	accepted := sheet.NewPlan(r.plan.Sheet, "", unloggedKey+2) // Plans that lie on each other need keys of their own.
 	for _, c := range slices.Backward(changes) {
 		c.Accept(accepted, c.from, c.to)
 	}
-	return changes, accepted.Sheet
+	r.pending, r.accepted = changes, accepted.Sheet
+	return r.pending, r.accepted
 }
 
 // isMadeOutdated is true of what suggestOutdated makes.
 func isMadeOutdated(s *review.Suggestion) bool {
 	g := s.Guards[0]
-	return g.From == g.To && g.Words != ""
+	return g.From == g.To && g.Words != "" && s.On == ""
 }

@@ -13,6 +13,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/formats/collate"
+	"quillmesh.dev/quillmesh/internal/ooxml"
 )
 
 // A reformatting sets some properties of a range's characters, or of the paragraph that ends at its start.
@@ -48,6 +49,9 @@ func (r *receiver) suggestFormats() error {
 						spareOurs(set, was, wanted, r.agreed.shapeOf(ourLine.props))
 					}
 					end := r.weave.agreedOffset(ourLine.end)
+					if isBlank && end == r.doc.Sheet.Len() && len(set) > 0 && r.translator.reshaped(ourLine.props, theirLine.props) == "" {
+						set["list"] = "none" // An empty last line is a paragraph only while it has some property.
+					}
 					if !isKept[end] {
 						paragraphs = appendReformatting(paragraphs, reformatting{review.Range{From: end, To: end}, set, r.reshaper(m)})
 					}
@@ -59,13 +63,17 @@ func (r *receiver) suggestFormats() error {
 			}
 			wanted, was := r.wording.shownLook(theirs.format.look, theirLine.props), r.sent.shownLook(sent.format.look, sentLine.props)
 			wasPending := r.wasPending(sent.format.look)
-			if wanted == was && !wasPending {
+			rejectsFont := r.rejectsOurFont(sent.format.look, theirs.format.look)
+			if wanted == was && !wasPending && !rejectsFont {
 				continue
 			}
 			set := maps.Collect(sheet.Changes(r.agreed.shownLook(ours.format.look, r.translator.reshaped(ourLine.props, theirLine.props)), wanted))
 			maps.DeleteFunc(set, func(name, value string) bool {
 				return !wasPending && was.Get(name) == value || r.sent.mayShow(a, name, value)
 			})
+			if font := theirs.format.look.Get("font"); rejectsFont && font != ours.format.look.Get("font") {
+				set["font"] = font
+			}
 			words := r.rangeOf(collate.Span{From: m.New.From + s.From - from, To: m.New.From + s.To - from})
 			if isKept[words.From] {
 				continue
@@ -209,6 +217,15 @@ func (r *receiver) hasFormatAsSent(m match, sent *atom, asSent *translator) bool
 	}
 	return wanted == r.sent.shownLook(was.format.look, sentProps) && isTrackedAlike(was.format.look, theirs.format.look) &&
 		r.wording.shapeOf(theirProps).style == r.agreed.shapeOf(ourLine.props).style && wanted == r.agreed.shownLook(proposed, ourLine.props)
+}
+
+// rejectsOurFont reports whether they have taken back a change of font that we tracked. Any other font of theirs is only listed.
+func (r *receiver) rejectsOurFont(sent, theirs text.Look) bool {
+	if sent.Get("font") == theirs.Get("font") || r.wording.formatter(theirs) != nil {
+		return false
+	}
+	change := ooxml.Parse(r.sent.doc.Definition(vocab.DefOf(sent))[keyXML]).Child("rPrChange")
+	return change != nil && r.isOurs(readRevision(change).author) && readRunProperties(change.Child("rPr"))["font"] == theirs.Get("font")
 }
 
 // wasPending is for the properties of a run or a paragraph in the file that was sent.

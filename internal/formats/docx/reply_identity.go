@@ -69,6 +69,9 @@ func (r *receiver) cutAsPending(c *cluster, parts []trackedChange) (isCut bool) 
 		end := len(r.agreed.Words)
 		if i := slices.IndexFunc(cut, func(h collate.Hunk) bool { return h.Old.To == end }); i >= 0 && cut[i].Old.From == end && r.impliesLastEnd() {
 			cut[i] = shifted(cut[i], -1, 0) // Nothing can follow an end that the text does not have, so it writes that.
+		} else if last := len(cut) - 1; last >= 0 && cut[last].Old.To == end-1 && c.wanted[len(c.wanted)-1].Old.To == end && r.impliesLastEnd() {
+			whole := shifted(cut[last], 0, 1) // A view shows the end that it writes as the implied one, which an empty line does not have.
+			cut[last], goesOn[whole] = whole, goesOn[cut[last]]
 		}
 		c.wanted, c.goesOn = cut, goesOn
 	}

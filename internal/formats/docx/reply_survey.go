@@ -36,15 +36,7 @@ func newSurveyor(first *importer, bytes []byte) *surveyor {
 
 // beginSurvey looks for the differences that no suggestion can take over, while its caller looks for the others. The caller must wait for it.
 func (r *receiver) beginSurvey() (wait func() ([]*survey.Difference, error)) {
-	wait = sync.OnceValues(func() (differences []*survey.Difference, _ error) {
-		err := problem.Surviving(func() (err error) {
-			differences, err = r.surveyBoth()
-			return err
-		})
-		return differences, err
-	})
-	go wait()
-	return wait
+	return beside(r.surveyBoth)
 }
 
 func (r *receiver) surveyBoth() ([]*survey.Difference, error) {

@@ -59,7 +59,7 @@ func TestTheirChangeWithinATextBoxOrAnEquationIsListed(t *testing.T) {
 }
 
 func TestAFileThatWasOnlyScrubbedOrWrittenAgainHasNothingNew(t *testing.T) {
-	author, date := regexp.MustCompile(`w:author="[^"]*"`), regexp.MustCompile(` w:date="[^"]*"`)
+	author, date, tag := regexp.MustCompile(`w:author="[^"]*"`), regexp.MustCompile(` w:date="[^"]*"`), regexp.MustCompile(`<[^>]*>`)
 	eachFile(t, func(t *testing.T, file []byte) {
 		n := &talks{opened: open(t, file), theirs: file}
 		n.Patch(0, 0, 0, "Ours\nand ours ")
@@ -71,7 +71,9 @@ func TestAFileThatWasOnlyScrubbedOrWrittenAgainHasNothingNew(t *testing.T) {
 			"without names or dates": func(xml string) string {
 				return date.ReplaceAllString(author.ReplaceAllString(xml, `w:author="Autor"`), "")
 			},
-			"with another prefix": strings.NewReplacer("xmlns:w=", "xmlns:ns0=", "<w:", "<ns0:", "</w:", "</ns0:", " w:", " ns0:").Replace,
+			"with another prefix": func(xml string) string { // Only in tags, since a contract's words may have " w:".
+				return tag.ReplaceAllStringFunc(xml, strings.NewReplacer("xmlns:w=", "xmlns:ns0=", "<w:", "<ns0:", "</w:", "</ns0:", " w:", " ns0:").Replace)
+			},
 		} {
 			parts := partsOf(t, n.sent)
 			for name, part := range parts {

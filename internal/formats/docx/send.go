@@ -82,6 +82,7 @@ func Send(ctx context.Context, w io.Writer, all Document, turn Turn) (TurnPrevie
 		return TurnPreview{}, cmp.Or(ctx.Err(), err)
 	}
 	s.overruleOutdated(theirs)
+	s.formsAreObjects = s.hasTextInForms(s.lines)
 	s.encloses = s.pruner.isOurDraft() && s.pruner.encloses
 	return s.TurnPreview, nil
 }

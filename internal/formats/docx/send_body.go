@@ -42,6 +42,7 @@ func (s *sending) track(lines []line) []line {
 	t := tracker{sending: s, theirWording: theirs, ours: ours, allHunks: hunks, hunks: partedAtFields(theirs, ours, hunks), hasFillers: s.theirs.addsFillers()}
 	t.translator = newTranslator(theirs.draft, ours.draft, s.plan, matches(theirs, ours, hunks))
 	t.compareKept()
+	s.fillers = nil
 	lines = t.fitted(t.rewrite(), letters)
 	t.findTheirSpans()
 	s.trackFields(lines)
@@ -97,7 +98,6 @@ type tracker struct {
 	hunks              []collate.Hunk // that have not been passed
 	formerly           []formerLook   // likewise
 	hasFillers         bool           // their file may
-	fillers            []collate.Span // of their wording, which are left out
 
 	out        []line
 	pieces     []piece // of the line that is being written

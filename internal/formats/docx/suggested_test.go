@@ -271,7 +271,7 @@ func TestACopyOfANoteGoesOutAsANoteOfItsOwn(t *testing.T) {
 	for _, clean := range []bool{false, true} {
 		parts := partsOf(t, o.export(clean))
 		marks := regexp.MustCompile(`footnoteReference w:id="\d+"`).FindAllString(parts[mainPart], -1)
-		o.want("the marks", marks, []string{`footnoteReference w:id="1"`, `footnoteReference w:id="3"`})
+		o.want("the marks", marks, []string{`footnoteReference w:id="1"`, `footnoteReference w:id="2"`})
 		o.want("the notes", strings.Count(parts[footnotesPart], "Net of tax"), 2)
 	}
 }

@@ -34,7 +34,9 @@ func (e *exporter) appendInTrueFonts(b []byte, p piece, l *line) []byte {
 	}
 	def := e.doc.Definition(vocab.DefOf(p.format.look))
 	own := cmp.Or(def[keyCharacter], def[keyGlyph])
-	if strings.Trim(p.text, own) == "" || own == "" && story.Drawn(font, p.text) == p.text {
+	// An import of release 0.2 left a symbol's code in the text, which nothing tells from a typed letter. The self-check asks a person.
+	mayBeCodes := own == "" && p.format.look.Get("font") == def["font"]
+	if mayBeCodes || strings.Trim(p.text, own) == "" {
 		return e.appendRun(b, p)
 	}
 	words, ordinary := p.text, p

@@ -30,10 +30,12 @@ type translator struct {
 	containers        map[uint64][]grid.Container // each with the path to it
 	columns           map[[2]uint64]uint64        // the lines, by their table and their line there
 
-	marksByWords map[[2]string][]*piece // see ourMarkOf
-	hasLostMark  bool
+	ourParagraphs map[string]bool        // see likeOurs
+	marksByWords  map[[2]string][]*piece // see ourMarkOf
+	hasLostMark   bool
 
 	// For a reply:
+	sent        *draft
 	sentRows    map[uint64]bool    // of their file, those that were sent
 	sentColumns map[[2]uint64]bool // likewise
 	inOurNotes  map[string]bool    // see withoutStrangeProperties
@@ -74,8 +76,11 @@ func (t *translator) learn(known map[text.Look]text.Look, theirs, ours text.Look
 
 // mayRepeat reports whether the document has the definition of a look or a paragraph, and that may serve for another.
 func (t *translator) mayRepeat(stored text.Look) bool {
+	if id := vocab.DefOf(stored); id != 0 && vocab.Definition(t.into.doc.Sheet, id) == "" { // A Document would remember that, though likeOurs may yet define it.
+		return false
+	}
 	def := t.into.doc.Definition(vocab.DefOf(stored))
-	return (def != nil || vocab.DefOf(stored) == 0) && def[vocab.EndsSectionKey] == "" && !strings.Contains(def[keyXML], "author=")
+	return def[vocab.EndsSectionKey] == "" && !strings.Contains(def[keyXML], "author=")
 }
 
 func (t *translator) learnPath(theirs, ours []grid.Container) {
@@ -147,13 +152,41 @@ func (t *translator) look(theirs text.Look, theirParagraph, ourParagraph sheet.P
 func (t *translator) paragraph(theirs, beside *line) sheet.Props {
 	props, found := t.paragraphs[theirs.props]
 	if !found {
-		props = t.own(theirs.props)
+		props = t.own(t.likeOurs(theirs.props))
 	}
 	path := t.path(withoutWrappers(theirs.path))
 	if slices.Equal(withoutWrappers(path), withoutWrappers(beside.path)) {
 		path = beside.path
 	}
 	return t.reshaped(props, theirs.props).With(vocab.DoubtKey, "").With(vocab.PathKey, vocab.EncodePath(path))
+}
+
+// likeOurs gives a paragraph that differs from one of ours only in the formatting of its end a definition without that. It then keeps all else.
+func (t *translator) likeOurs(theirs sheet.Props) sheet.Props {
+	if t.mayRepeat(theirs) {
+		return theirs
+	}
+	withoutEnd := func(def property.Props) string {
+		pPr := elementsOf(ooxml.Parse(def[keyXML]), nil)
+		pPr.set("rPr", "")
+		return pPr.String()
+	}
+	if t.ourParagraphs == nil {
+		t.ourParagraphs = map[string]bool{}
+		for _, d := range []*draft{t.into, cmp.Or(t.sent, &draft{})} {
+			isPassed := map[property.Def]bool{}
+			for _, l := range d.lines {
+				if def := vocab.DefOf(l.props); !isPassed[def] {
+					isPassed[def], t.ourParagraphs[withoutEnd(d.doc.Definition(def))] = true, true
+				}
+			}
+		}
+	}
+	def := t.from.doc.Definition(vocab.DefOf(theirs))
+	if xml := withoutEnd(def); xml != "" && t.ourParagraphs[xml] && def[vocab.EndsSectionKey] == "" && !strings.Contains(xml, "author=") {
+		return t.builder.Mark(0, t.builder.Define(def.With(property.Props{keyXML: xml})), nil).Props()
+	}
+	return theirs
 }
 
 // isSameCell is also true of two paths that have none.

@@ -41,16 +41,20 @@ func (n *talks) read(file []byte) (*Reading, error) {
 	return Read(context.Background(), file, unlimited)
 }
 
-func (n *talks) send() []byte {
-	n.Helper()
-	n.steps++
+func (n *talks) turn() Turn {
 	turn := Turn{As: ourFirm, UnixMS: 1_800_000_000_000 + int64(n.steps)*60_000, Mark: Mark{"D", fmt.Sprint("T", n.steps)}, ImportIsOurs: n.importIsOurs}
 	if n.theirs != nil {
 		turn.Theirs = func() (*Reading, error) { return n.read(n.theirs) }
 	}
+	return turn
+}
+
+func (n *talks) send() []byte {
+	n.Helper()
+	n.steps++
 	var file bytes.Buffer
 	var err error
-	if n.previewed, err = Send(context.Background(), &file, n.at(0), turn); err != nil {
+	if n.previewed, err = Send(context.Background(), &file, n.at(0), n.turn()); err != nil {
 		n.Fatal(err)
 	}
 	n.sent = file.Bytes()
@@ -88,6 +92,11 @@ func (n *talks) receive(file []byte) ReplyCounts {
 	edit, counts := n.compare(file)
 	n.log(0, edit)
 	n.theirs = file
+	for _, s := range n.at(0).Suggestions {
+		if strings.HasPrefix(s.Reason, notTheirWording) {
+			n.Fatalf("step %d: the self-check objects: %s", n.steps, s.Reason)
+		}
+	}
 	n.wantSame("the agreed text after a reply", n.Text(0), before)
 	return counts
 }
@@ -112,7 +121,50 @@ func (n *talks) agreed() string {
 		n.Fatal(err)
 	}
 	n.said.addFile(n, "agreed", file.Bytes())
+	if n.importIsOurs {
+		return resolved(n, withoutSwitchedOffHeaders(partsOf(n, file.Bytes())), nobody)
+	}
 	return resolved(n, file.Bytes(), nobody)
+}
+
+// withoutSwitchedOffHeaders empties those that no page has, as they must be in a draft of ours. It shares no code with the product.
+func withoutSwitchedOffHeaders(parts map[string]string) []byte {
+	isOn := func(e *tree) bool { return e.XMLName.Local != "" && e.attr("val") != "0" && e.attr("val") != "false" }
+	hasEven := parts["word/settings.xml"] != "" && isOn(treeOf(parts["word/settings.xml"]).child("evenAndOddHeaders"))
+	named, isShown := map[[2]string]string{}, map[string]bool{}
+	var visit func(e *tree)
+	visit = func(e *tree) {
+		for _, child := range e.Children {
+			if name := child.XMLName.Local; name == "headerReference" || name == "footerReference" {
+				named[[2]string{name, child.attr("type")}] = child.attr("id")
+			}
+			visit(child)
+		}
+		for pages, id := range named {
+			if e.XMLName.Local == "sectPr" {
+				isShown[id] = isShown[id] || (pages[1] != "first" || isOn(e.child("titlePg"))) && (pages[1] != "even" || hasEven)
+			}
+		}
+	}
+	if visit(treeOf(parts[mainPart])); len(named) > 0 {
+		for _, r := range treeOf(parts["word/_rels/document.xml.rels"]).Children {
+			if shown, isNamed := isShown[r.attr("Id")]; isNamed && !shown {
+				parts["word/"+r.attr("Target")] = "<hdr/>"
+			}
+		}
+	}
+	return zipOf(parts)
+}
+
+// theirWording has an end behind the last words, since Word keeps a file's last even if that is tracked as deleted.
+func (n *talks) theirWording() string {
+	r := &resolver{accepts: everyone}
+	body, all := r.bodyOf(partsOf(n, n.theirs)), resolved(n, n.theirs, everyone)
+	if body == "" || strings.HasSuffix(body, "\n") || strings.HasSuffix(body, "‖") {
+		return all
+	}
+	lastLine := body[strings.LastIndexAny(body, "\n")+1:]
+	return strings.Replace(all, lastLine+"§", lastLine+"\n§", 1)
 }
 
 // sendLawfully checks the two laws of the sent file.
@@ -124,9 +176,21 @@ func (n *talks) sendLawfully() []byte {
 	}
 	n.wantSame("accepting ours and rejecting theirs", resolved(n, sent, us), n.agreed())
 	if n.theirs != nil {
-		n.wantSame("rejecting ours and accepting theirs", resolved(n, sent, them), resolved(n, n.theirs, everyone))
+		n.wantSame("rejecting ours and accepting theirs", resolved(n, sent, them), n.theirWording())
+	}
+	if fault := n.faultOfTurn(sent); fault != "" {
+		n.Fatalf("step %d: the self-check objects: %s", n.steps, fault)
 	}
 	return sent
+}
+
+// faultOfTurn checks a file as that of the last one.
+func (n *talks) faultOfTurn(file []byte) string {
+	fault, err := CheckTurn(context.Background(), file, n.at(0).Sheet, n.turn(), n.previewed, unlimited)
+	if err != nil {
+		n.Fatal(err)
+	}
+	return fault
 }
 
 // acceptLawfully checks the law of the reply.
@@ -138,7 +202,7 @@ func (n *talks) acceptLawfully(r *rand.Rand) {
 		n.wantSame("the state of "+fmt.Sprint(s.Changes(), s.Reason), strings.Repeat("outdated", oneIf(s.Outdated)), "")
 		n.decide(s.ID, review.Accepted)
 	}
-	got, wanted := n.agreed(), resolved(n, n.theirs, everyone)
+	got, wanted := n.agreed(), n.theirWording()
 	if wasRenumbered || n.hasRenumberedReferences() { // The law leaves those aside.
 		got, wanted = numeral.ReplaceAllString(got, ""), numeral.ReplaceAllString(wanted, "")
 	}

@@ -103,5 +103,5 @@ func TestAnExportCountsOnFromEveryRevisionOfItsFile(t *testing.T) {
 	o := open(t, bodyFile(para(textBoxOf(styledRun("<w:b/>"+earlier, "Fees")))+para(plain("Tax"))))
 	from, _ := o.find("Tax")
 	o.suggest("Ben", text.Patch{At: from, Insert: "No "})
-	o.export(false) // It fails if an ID is there twice.
+	o.want("the changes with that ID", strings.Count(partsOf(t, o.export(false))[mainPart], fmt.Sprint(firstRevision+1)), 1)
 }

@@ -39,19 +39,48 @@ func untracked(properties *ooxml.Node) string {
 	return xml.String()
 }
 
+// A use is some properties as they are written, in one kind of place.
+type use struct {
+	subject        int
+	where, written string
+}
+
+// noteStruck is for what the sent file's body deletes. The document still defines its properties, so words that they bring back keep them all.
+func (r *reader) noteStruck(deleted *ooxml.Node, p place) {
+	if r.IsOurs == nil || p.where != "body" {
+		return
+	}
+	deleted.Walk(func(n *ooxml.Node) bool {
+		subject, isProperties := map[string]int{"rPr": ofRun, "pPr": ofParagraph}[n.Name]
+		if !isProperties {
+			return n.Name != "txbxContent"
+		}
+		if u := (use{subject, p.where, untracked(n)}); !r.struck[u] && r.Afford(factBytes+len(u.written)) {
+			r.struck[u] = true
+		}
+		return false
+	})
+}
+
+// withoutEnd is untracked for a paragraph, without the formatting of its end.
+func withoutEnd(pPr *ooxml.Node) string {
+	written := untracked(pPr)
+	return strings.Replace(written, untracked(pPr.Child("rPr")), "", 1)
+}
+
 // compareAdded leaves out what lies in a text box, which comes whole.
 func (c *comparer) compareAdded() {
-	type use struct {
-		subject        int
-		where, written string
-	}
-	compared, isKnown := []int{ofRun, ofParagraph, ofField}, map[use]bool{}
+	compared, isKnown := []int{ofRun, ofParagraph, ofField}, maps.Clone(c.old.struck)
+	butForEnds := map[string]bool{} // A new paragraph is like another however its end is formatted.
 	useOf := func(s *setting, subject int) use {
 		return use{subject, s.where, cmp.Or(s.of[subject], none).written}
 	}
 	know := func(t *Text, span collate.Span) {
 		for s := range t.within(span) {
 			isKnown[useOf(s, ofRun)], isKnown[useOf(s, ofParagraph)] = true, true
+			if p := s.of[ofParagraph]; p != nil && t == c.old && s.where == "body" {
+				butForEnds[p.withoutEnd] = true
+			}
 		}
 	}
 	if len(c.hunks) == 0 {
@@ -66,6 +95,9 @@ func (c *comparer) compareAdded() {
 			for _, subject := range compared {
 				added, words := s.of[subject], span.Of(c.new.Words)
 				if added == nil || isKnown[useOf(s, subject)] || s.isUnread || s.where == inMark || s.where == "text box" || subject == ofRun && strings.TrimSpace(words) == "" {
+					continue
+				}
+				if subject == ofParagraph && s.where == "body" && butForEnds[added.withoutEnd] {
 					continue
 				}
 				for _, key := range lostFrom(subject, added, s.where) {

@@ -5,6 +5,8 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/cespare/xxhash/v2"
+
 	"quillmesh.dev/quillmesh/internal/formats/collate"
 	"quillmesh.dev/quillmesh/internal/ooxml"
 	"quillmesh.dev/quillmesh/internal/ooxml/story"
@@ -37,7 +39,7 @@ func (p *place) track(mark *ooxml.Node) {
 }
 
 func (f *File) read(where, part string) *Text {
-	r := &reader{File: f, Text: Text{editor: f.editor, isOurs: f.IsOurs, whole: &facts{values: values{}}}}
+	r := &reader{File: f, Text: Text{editor: f.editor, isOurs: f.IsOurs, struck: map[use]bool{}, whole: &facts{values: values{}}}}
 	p := place{setting: setting{where: where}, part: part}
 	if f.Has(part) {
 		s, stop := f.StreamAhead(part)
@@ -120,7 +122,7 @@ func (r *reader) blocks(s *ooxml.Stream, p place) (all []collate.Block) {
 			r.forms(s.Next(), p, func(form *ooxml.Node, p place) { all = append(all, r.blocksOf(form.Raw, p)...) })
 		case !r.properties(s.Next(), &p):
 			for s.Peek() != nil {
-				s.Next()
+				r.noteStruck(s.Next(), p)
 			}
 		}
 	}
@@ -232,6 +234,7 @@ func (r *reader) paragraph(n *ooxml.Node, p place) []collate.Block {
 	r.inline(n, p)
 	for mark := range pPr.Child("rPr").Children() {
 		if p.track(mark); story.IsDeletion(mark.Name) {
+			r.noteStruck(pPr, p)
 			return nil
 		}
 	}
@@ -247,5 +250,9 @@ func (r *reader) paragraph(n *ooxml.Node, p place) []collate.Block {
 	if pPr.Child("sectPr") != nil {
 		r.whole.values["sections"] = strconv.Itoa(len(r.sections))
 	}
-	return []collate.Block{r.endLine(p)}
+	line := r.endLine(p)
+	if line.Len() > 1 {
+		line.Look = xxhash.Sum64String(p.of[ofParagraph].written)
+	}
+	return []collate.Block{line}
 }

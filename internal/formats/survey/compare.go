@@ -106,7 +106,12 @@ func (c *comparer) compareKept(was, is *setting, same collate.Span, kept collate
 		}
 		old, new = cmp.Or(old, none), cmp.Or(new, none)
 		keys := c.differing(subject, old, new, is.where == "body" || is.where == inMark)
-		isSuggested := func(key string) bool { return is.where == "body" && isTakenOver(subject, key, old, new) }
+		isSuggested := func(key string) bool {
+			return is.where == "body" && (isTakenOver(subject, key, old, new) || c.rejectsOurFont(key, old, new))
+		}
+		if subject == ofRun && len(keys) > 0 && c.hasTwinBeside(old, same, kept) {
+			continue
+		}
 		for _, key := range keys {
 			isCleared := subject == ofRun && old.own[key] != "" && new.own[key] == "" && slices.ContainsFunc(keys, isSuggested) // with a change that is suggested
 			if !isSuggested(key) && !isCleared && !c.movesNothing(key, same.From) && (subject != ofRun || appliesTo(key, same.Of(c.new.Words), new)) {
@@ -114,6 +119,30 @@ func (c *comparer) compareKept(was, is *setting, same collate.Span, kept collate
 			}
 		}
 	}
+}
+
+// rejectsOurFont is true of a font that is back as it was before our tracked change. A reply suggests that itself.
+func (c *comparer) rejectsOurFont(key string, old, new *facts) bool {
+	return (key == "rFonts ascii" || key == "rFonts hAnsi") && old.former != nil && c.old.isOurs(old.by.Author) && new.by == nil &&
+		new.own[key] == old.former[key] && old.former["rFonts ascii"] != old.own["rFonts ascii"]
+}
+
+// hasTwinBeside is for a few words between two changes. It is true if one of those has them too, with the facts that they had.
+// The comparison has then only paired the wrong ones.
+func (c *comparer) hasTwinBeside(old *facts, same collate.Span, kept collate.Hunk) bool {
+	words := strings.TrimSpace(same.Of(c.new.Words))
+	next := sort.Search(len(c.hunks), func(i int) bool { return c.hunks[i].New.From >= kept.New.To })
+	if next == 0 || next == len(c.hunks) || words != strings.TrimSpace(kept.New.Of(c.new.Words)) {
+		return false
+	}
+	for _, h := range c.hunks[next-1 : next+1] {
+		for s, part := range c.new.within(h.New) {
+			if s.of[ofRun] != nil && s.insertedBy == "" && strings.Contains(part.Of(c.new.Words), words) && len(c.differing(ofRun, old, s.of[ofRun], true)) == 0 {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // isSameParagraph is false of an end that both texts have, but that closes other words since paragraphs were split, joined or added.

@@ -17,13 +17,15 @@ type values map[string]string
 type facts struct {
 	values values // with all that it inherits
 	// basis is what the reply compares itself, such as the name of a style. Where that differs, so must much else, and only own is compared.
-	basis   string
-	own     values
-	written string             // the XML of those, without what tracks them
-	by      *story.Revision    // who has tracked a change of them
-	may     map[[2]string]bool // the values that a table's style gives some of its cells
-	words   int                // the bytes of a field's result
-	from    int                // where that begins
+	basis      string
+	own        values
+	written    string             // the XML of those, without what tracks them
+	withoutEnd string             // the same, without the formatting of a paragraph's end
+	former     values             // its own before the tracked change, if there is one
+	by         *story.Revision    // who has tracked a change of them
+	may        map[[2]string]bool // the values that a table's style gives some of its cells
+	words      int                // the bytes of a field's result
+	from       int                // where that begins
 }
 
 // set lays the children of an element over what is there.
@@ -137,10 +139,13 @@ func (f *File) once(kind string, properties *ooxml.Node, p place, work func(*fac
 	key := [4]string{kind, cmp.Or(properties, &ooxml.Node{}).Raw, p.paragraphStyle, p.tableStyle}
 	if f.known[key] == nil {
 		made := &facts{values: values{}, own: values{}.set("", properties), by: changerOf(properties), may: f.givenByTable(p.tableStyle)}
-		made.written = untracked(properties)
+		made.written, made.withoutEnd = untracked(properties), withoutEnd(properties)
+		if change := properties.Child("rPrChange"); change != nil {
+			made.former = values{}.set("", change.Child("rPr"))
+		}
 		work(made)
 		f.resolve(made.values)
-		f.Afford(2*len(key[1]) + factBytes*(len(made.values)+len(made.own)+4))
+		f.Afford(4*len(key[1]) + factBytes*(len(made.values)+len(made.own)+4))
 		f.known[[4]string{kind, strings.Clone(key[1]), strings.Clone(key[2]), strings.Clone(key[3])}] = made
 	}
 	return f.known[key]

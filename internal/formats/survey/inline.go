@@ -24,7 +24,9 @@ func (r *reader) inline(holder *ooxml.Node, p place) {
 		switch name, inner := n.Name, p; {
 		case story.Characters(n) != "":
 			r.write(story.Characters(n), p)
-		case isMarkup(n) || story.IsDeletion(name):
+		case story.IsDeletion(name):
+			r.noteStruck(n, p)
+		case isMarkup(n):
 		case name == "r":
 			r.run(n, p)
 		case story.IsInsertion(name):

@@ -39,7 +39,8 @@ type Text struct {
 	collate.Text
 	spans    []span
 	sections []*facts
-	whole    *facts // of the file
+	whole    *facts       // of the file
+	struck   map[use]bool // see noteStruck
 	editor   string
 	isOurs   func(author string) bool
 }

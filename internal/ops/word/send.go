@@ -115,6 +115,9 @@ func (o *Ops) writeTurn(ctx context.Context, q Sending, s *stepping) error {
 	if err == nil && !q.Force {
 		err = cmp.Or(enclosure(s.preview, s.Against), displacedChange(s.preview))
 	}
+	if err == nil && !q.Force {
+		err = misreading(docx.CheckTurn(ctx, out.bytes, s.version.Sheet(), turn, s.preview, s.memory.reserve))
+	}
 	if s.file = out.bytes; turn.Theirs != nil {
 		if theirs, _ := turn.Theirs(); theirs != nil && s.Against == AgainstImport {
 			s.Names = theirs.Authors()

@@ -72,6 +72,15 @@ func displacedChange(preview docx.TurnPreview) error {
 	return nil
 }
 
+// misreading refuses a finished file in which the self-check has found a fault.
+func misreading(fault string, err error) error {
+	if fault != "" {
+		return problem.New(problem.Unsettled, "the Word file would not read as it should, since %s: "+
+			"retype that paragraph or decide the changes in it, or add force=true and correct the file in Word", fault)
+	}
+	return err
+}
+
 // enclosure refuses a first draft of ours until a person knows what becomes of the files in it. Only they can say what was meant to go.
 func enclosure(preview docx.TurnPreview, against string) error {
 	if preview.Encloses() && against == AgainstNone {

@@ -155,7 +155,8 @@ func (o *Ops) exportHere(ctx context.Context, q WordExport) (file WordFile, err 
 	defer cancel()
 	var failure error
 	file.Of, err = o.past.WithReading(ctx, q.Choice, func(ctx context.Context, r *replica.Reading) error {
-		if q.Edition == docx.Clean && !q.Force {
+		isChecked := q.Edition == docx.Clean && !q.Force
+		if isChecked {
 			if err := o.checkSettled(ctx, q.Doc, q.Caller, r); err != nil {
 				return err
 			}
@@ -165,7 +166,12 @@ func (o *Ops) exportHere(ctx context.Context, q WordExport) (file WordFile, err 
 		if q.Edition != docx.Clean {
 			mostBytes += suggestedLineBytes * countSuggestedLines(r)
 		}
-		return o.work.WithStructure(ctx, mostBytes, func() []memory.Piece {
+		// Reading the file again may take what WithStructure allows beyond the writing.
+		spare, reading := max(0, 4*o.node.Answers().Largest()-mostBytes), 0
+		if isChecked {
+			reading = min(spare, readingPerExport*mostBytes)
+		}
+		return o.work.WithStructure(ctx, mostBytes+reading, func() []memory.Piece {
 			out := boundedFile{room: min(emptyFileBytes+mostBytes, o.node.Answers().Largest())}
 			doc := docx.Document{Sheet: v.Sheet()}
 			if q.Edition != docx.Clean {
@@ -173,11 +179,27 @@ func (o *Ops) exportHere(ctx context.Context, q WordExport) (file WordFile, err 
 			}
 			doc.ImportIsOurs = negotiationOf(r).importIsOurs()
 			failure = docx.Export(writing, &out, doc, q.Edition)
+			if failure == nil && isChecked {
+				failure = misreading(docx.CheckExport(writing, out.bytes, doc.Sheet, within(spare)))
+			}
 			file.Bytes = out.bytes
 			return file.Pieces()
 		})
 	})
 	return file, cmp.Or(err, failure)
+}
+
+// readingPerExport is the memory that it takes to read a file, for each byte that it took to write it.
+const readingPerExport = 1
+
+// within is for one goroutine.
+func within(spare int) docx.Reserve {
+	return func(bytes int) error {
+		if spare -= bytes; spare < 0 {
+			return problem.New(problem.TooLarge, "this node lacks the memory to check this document's Word file: add force=true, or have the operator raise --memory")
+		}
+		return nil
+	}
 }
 
 // suggestedLineBytes is the memory that an export takes for a paragraph that is not in the agreed text.

@@ -17,6 +17,9 @@ Status: fixed.
 
 **Found on the way.** Rewording a note wrote the *drawn* characters of a split run back under the symbol font. It now writes their codes.
 
+**A wrong turn.** The first version also changed the font of any letters in a symbol font that no import had recorded. But an import of 0.2 left a symbol's code in the text, so "10 μg" would have gone out as "10 mg".
+Such letters now go out as they did, and [the self-check](../../decisions/self-check.md) asks a person. That also covers a symbol style that is applied here.
+
 **Left.** In a font for which we have no table, a word that begins with the very letter of the symbol, and is typed against it, has that first letter drawn as the symbol.
 
 **Test.** `TestWordsBesideASymbolGoOutAsTheyRead`, `TestWordsBesideASymbolInANoteGoOutAsTheyRead`.

@@ -17,6 +17,7 @@ const unsettled =
 
 function explainUnsettled(detail: string): string {
   const why = sentence(detail.slice(0, detail.lastIndexOf(":")));
+  if (detail.startsWith("the Word file")) return `${why} Close this, and retype that paragraph or decide its changes.`;
   if (detail.startsWith("our draft")) return `${why} Look at them in Word first.`;
   return detail.startsWith("we have moved") ? `${why} Close this, and decide them.` : unsettled;
 }

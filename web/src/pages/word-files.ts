@@ -141,8 +141,14 @@ export async function downloadWordFile(
   const [conflict, item] = await Promise.all([review.conflicts(first).next(), review.toCheck(first).next()]);
   if ((!conflict.done && !confirm(unsettledWarning)) || (!item.done && !confirm(uncheckedWarning))) return;
   const isUnsettled = !conflict.done || !item.done;
-  const file = await client.exportWord(doc, { ...query, after: version, force: isUnsettled }, AbortSignal.timeout(downloadPatienceMs));
-  saveFile(file, `${title}${suffix}.docx`);
+  const download = (force: boolean): Promise<Blob> =>
+    client.exportWord(doc, { ...query, after: version, force }, AbortSignal.timeout(downloadPatienceMs));
+  const file = await download(isUnsettled).catch((error: unknown) => {
+    if (!isFinal(error) || error.code !== "unsettled") throw error;
+    const why = sentence(error.message.slice(0, error.message.lastIndexOf(":")));
+    return confirm(`${why}\n\nDownload it anyway?`) ? download(true) : undefined;
+  });
+  if (file) saveFile(file, `${title}${suffix}.docx`);
 }
 
 export function saveFile(file: Blob, name: string): void {

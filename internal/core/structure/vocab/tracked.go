@@ -90,7 +90,11 @@ func (t Tracked) Accept(p *sheet.Plan, from, to int) {
 	reworded := rewordedReferences(p.Sheet, p.Sheet, from, to)
 	p.Replace(from, to, sheet.Slice{})
 	insertAmong(p, from, objects, t)
-	if t.DropsLastEnd && p.ParagraphAt(p.Len()).From == p.Len() && from+t.Inserted.Len() == p.Len() {
+	keepsLastLine := func(o sheet.Object) bool { // One that has been put there since keeps its paragraph, as words would.
+		kind := KindOf(p.Sheet, o.ID)
+		return !gone[o.ID] && IsShown(kind) && kind != Hidden
+	}
+	if end := p.Len(); t.DropsLastEnd && p.ParagraphAt(end).From == end && from+t.Inserted.Len() == end && !slices.ContainsFunc(p.Objects(end, end), keepsLastLine) {
 		p.SetMark(p.Len(), "")
 	}
 	Hold(p, t.Inserted)

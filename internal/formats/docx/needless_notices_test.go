@@ -1,0 +1,47 @@
+package docx
+
+import (
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/structure/operation"
+	"quillmesh.dev/quillmesh/internal/ooxml/story"
+)
+
+// wantTakenOver accepts all that is listed, which fails for a notice. It then counts some XML in the clean export.
+func (n *talks) wantTakenOver(xml string, count int) {
+	n.Helper()
+	n.acceptLawfully(rand.New(rand.NewPCG(1, 1)))
+	n.want("how often the text has "+xml, strings.Count(partsOf(n, n.export(true))[mainPart], xml), count)
+}
+
+const keptTogether = "<w:keepLines/>"
+
+func TestTheirNewParagraphIsLikeOursHoweverItsEndIsFormatted(t *testing.T) {
+	ours := para(wrapped("pPr", keptTogether+wrapped("rPr", "<w:b/>")), plain("Fees are due."))
+	exchange(t, bodyFile(ours+laterClauses), bodyFile(ours+para(wrapped("pPr", keptTogether), plain("So is tax."))+laterClauses)).wantTakenOver(keptTogether, 2)
+}
+
+func TestOfTwoParagraphsWithTheSameWordsTheOneThatTheyDeletedGoes(t *testing.T) {
+	kept, loose := para(wrapped("pPr", keptTogether), plain("Fees are due.")), para(plain("Fees are due."))
+	for _, first := range []string{kept + loose, loose + kept} {
+		exchange(t, bodyFile(first+laterClauses), bodyFile(loose+laterClauses)).wantTakenOver(keptTogether, 0)
+		exchange(t, bodyFile(first+laterClauses), bodyFile(kept+laterClauses)).wantTakenOver(keptTogether, 1)
+	}
+}
+
+func TestWhatTheyRejectOfOursComesBackWithItsFormatting(t *testing.T) {
+	file := bodyFile(para(wrapped("pPr", keptTogether), plain("Fees are due.")) + para(styledRun(inFont("Arial"), "Tax is extra.")) + laterClauses)
+	n := &talks{opened: open(t, file), theirs: file}
+	from, to := n.find("is extra")
+	n.operate(operation.Operation{Op: "format", From: from, To: to, Set: map[string]any{"font": "Courier"}})
+	n.replace("Fees are due.\n", "")
+	other := counterpartyWith(t, n.sendLawfully(), rand.New(rand.NewPCG(1, 1)))
+	other.decideAll(ourFirm, story.Rejected)
+	n.receive(other.file())
+	n.decideAll(review.Accepted)
+	n.wantTakenOver(keptTogether, 1)
+	n.wantTakenOver("Courier", 0)
+}
