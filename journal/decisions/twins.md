@@ -40,7 +40,7 @@ We read each test's entry in this journal, and took its fix out. Every twin belo
 
 The scenario `legal-hold-beside-a-slow-site` is new too. Its fix was [a new design](settings.md), which cannot be taken out, so it has not been seen to fail.
 
-Thirteen older twins were tried in the same way: those of the flood of walls, the reset during a return, the lost request and snapshot, the two tests of full memory, the crowd of connections, the slow import and the pause at midnight.
+Fifteen older twins were tried in the same way, and failed: those of the flood of walls, the reset during a return, the lost request and snapshot, the two tests of full memory, the crowd of connections, the slow import and the pause at midnight.
 The table's other pairs rest on their journal entries, or on reading.
 
 ## Wrong guesses
@@ -56,7 +56,7 @@ The table's other pairs rest on their journal entries, or on reading.
 | clusters | tries that showed the bug | runs that missed it |
 | --- | --- | --- |
 | in turn | 4 of 12 | none of one |
-| six at a time | 11 of 84 | one of seven |
+| six at a time | 12 of 84 | one of seven |
 
 The samples are small, but that is not plainly as strict, so they still try in turn.
 The three parts of `TestNoEditIsChargedToADayThatEndedBeforeItWasSent` are no race. Each shows the bug either way, so they now run side by side, in 32 s for 65.
