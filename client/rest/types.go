@@ -164,13 +164,14 @@ type ClauseParagraph struct {
 }
 
 type ClusterAnswer struct {
-	Backfilled bool          `json:"backfilled"`      // every replica at this site is a full copy, none is moving, and their nodes and this one have the whole audit log
-	Clocks     []string      `json:"clocks,omitzero"` // a warning for each clock that disagrees with the cluster's time
-	Node       string        `json:"node"`
-	Ready      bool          `json:"ready"`
-	Site       string        `json:"site"`
-	Sites      []SiteSummary `json:"sites"`
-	Waiting    []string      `json:"waiting,omitzero"`
+	Backfilled    bool          `json:"backfilled"`      // every replica at this site is a full copy, none is moving, and their nodes and this one have the whole audit log
+	Clocks        []string      `json:"clocks,omitzero"` // a warning for each clock that disagrees with the cluster's time
+	Node          string        `json:"node"`
+	Ready         bool          `json:"ready"`
+	Site          string        `json:"site"`
+	Sites         []SiteSummary `json:"sites"`
+	Waiting       []string      `json:"waiting,omitzero"`
+	WaitingShards int           `json:"waiting_shards,omitzero"` // how many of the 64 shards take no edits at this site
 }
 
 type CommentAnswer struct {
@@ -1015,8 +1016,9 @@ type SiteRequest struct {
 }
 
 type SiteSummary struct {
-	Behind  int64         `json:"behind"` // entries that it lacks
-	LagMS   int64         `json:"lag_ms"` // for this node's own site, its staleness; for another, the one-way delay
+	Awaited bool          `json:"awaited,omitzero"` // shards here take no edits until a silent node of that site answers
+	Behind  int64         `json:"behind"`           // entries that it lacks
+	LagMS   int64         `json:"lag_ms"`           // for this node's own site, its staleness; for another, the one-way delay
 	Name    string        `json:"name"`
 	Nodes   []NodeSummary `json:"nodes"`
 	Relayed bool          `json:"relayed,omitzero"` // reached only through the third site

@@ -220,6 +220,8 @@ export interface ClusterAnswer {
   site: string;
   sites: SiteSummary[];
   waiting?: string[];
+  /** how many of the 64 shards take no edits at this site */
+  waiting_shards?: number;
 }
 
 export interface CommentAnswer {
@@ -1252,6 +1254,8 @@ export interface SiteRequest {
 }
 
 export interface SiteSummary {
+  /** shards here take no edits until a silent node of that site answers */
+  awaited?: boolean;
   /** entries that it lacks */
   behind: number;
   /** for this node's own site, its staleness; for another, the one-way delay */

@@ -354,6 +354,7 @@ NodeSummary = TypedDict("NodeSummary", {
 })
 
 SiteSummary = TypedDict("SiteSummary", {
+    "awaited": NotRequired[bool],
     "behind": int,
     "lag_ms": int,
     "name": str,
@@ -371,6 +372,7 @@ ClusterAnswer = TypedDict("ClusterAnswer", {
     "site": str,
     "sites": list[SiteSummary],
     "waiting": NotRequired[list[str]],
+    "waiting_shards": NotRequired[int],
 })
 
 CommentAnswer = TypedDict("CommentAnswer", {
