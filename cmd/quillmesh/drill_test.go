@@ -1,7 +1,6 @@
 package main
 
 import (
-	"path/filepath"
 	"testing"
 
 	"quillmesh.dev/quillmesh/internal/identity/auth"
@@ -11,14 +10,7 @@ import (
 
 func TestADiskFromADrillLiftsNoWallAndPutsNoneBack(test *testing.T) {
 	test.Parallel()
-	t := terminal{T: test, dir: test.TempDir()}
-	cluster := labtest.Start(test, lab.Config{Delays: &lab.Delays{}, Secure: true})
-	nodes := cluster.Nodes
-	t.write(auth.CAFile, string(cluster.CA))
-	t = t.at(nodes[0]).with("QUILLMESH_CA=" + filepath.Join(t.dir, auth.CAFile))
-	as := func(name string, role auth.Role) terminal {
-		return t.with("QUILLMESH_CREDENTIAL=" + cluster.Credential(name, role))
-	}
+	t, nodes, as := startSecure(test)
 	root, ann, bob := as("root", auth.Administrator), as("ann", auth.Editor), as("bob", auth.Editor)
 	t.write("sale.txt", agreement)
 	root.says("", "import", "contract", "sale.txt")

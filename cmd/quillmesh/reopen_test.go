@@ -9,16 +9,21 @@ import (
 	"quillmesh.dev/quillmesh/internal/lab/labtest"
 )
 
-func TestARestoredClusterLetsInOnlyAdministratorsUntilItIsReopened(test *testing.T) {
-	test.Parallel()
+// startSecure also gives a way to act under a credential.
+func startSecure(test *testing.T) (_ terminal, _ lab.Group, as func(string, auth.Role) terminal) {
 	t := terminal{T: test, dir: test.TempDir()}
 	cluster := labtest.Start(test, lab.Config{Delays: &lab.Delays{}, Secure: true})
 	nodes := cluster.Nodes
 	t.write(auth.CAFile, string(cluster.CA))
 	t = t.at(nodes[0]).with("QUILLMESH_CA=" + filepath.Join(t.dir, auth.CAFile))
-	as := func(name string, role auth.Role) terminal {
+	return t, nodes, func(name string, role auth.Role) terminal {
 		return t.with("QUILLMESH_CREDENTIAL=" + cluster.Credential(name, role))
 	}
+}
+
+func TestARestoredClusterLetsInOnlyAdministratorsUntilItIsReopened(test *testing.T) {
+	test.Parallel()
+	t, nodes, as := startSecure(test)
 	root, ann, leaver := as("root", auth.Administrator), as("ann", auth.Editor), as("leaver", auth.Editor)
 	t.write("sale.txt", agreement)
 	ann.says("", "import", "contract", "sale.txt")

@@ -49,7 +49,8 @@ func (c collector) collectBudget(m meter) {
 		m.gauge("memory_limit_bytes", "A part's share of the budget.", float64(share.LimitBytes), "share", share.Name)
 	}
 	m.gauge("scrub_seconds", "How long the node has been clearing erased text out of its files, or 0.", c.disk.Scrubbing().Seconds())
-	m.gauge("overdue_damaged_stores", "Stores that were set aside over five minutes ago, and may hold erased text.", float64(len(c.overdueLeftovers.get())))
+	m.gauge("overdue_damaged_stores", "Stores that were set aside over five minutes ago, and may hold erased text.",
+		float64(len(c.overdueLeftovers.get())))
 	m.gauge("disk_free_bytes", "Free space on the disk that holds the data.", float64(disk.FreeBytes))
 	m.gauge("disk_reserve_bytes", "With less than this free, the node refuses edits.", float64(disk.ReserveBytes))
 }

@@ -11,8 +11,8 @@ import (
 	"quillmesh.dev/quillmesh/internal/node/store"
 )
 
-// A store that was set aside may hold both erased text and the last copy of an edit, and nothing can tell which is where.
-// So once the erased text is overdue, only the operator can choose, and must be told.
+// A store that was set aside may hold both erased text and the last copy of an edit, and nothing can tell
+// which is where. So once the erased text is overdue, only the operator can choose, and must be told.
 
 // erasedWithin is how long erased text may stay in a site's files.
 const erasedWithin = 5 * time.Minute
@@ -62,8 +62,9 @@ func (o *overdueLeftovers) set(folders []string) {
 
 func describeOverdue(folders []string) (sentences []string) {
 	for _, folder := range folders {
-		sentences = append(sentences, fmt.Sprintf("%s has been kept for over five minutes, and may hold the text of an erased document. "+
-			"It may also be the last copy of some edits, so it stays until a site with a full copy answers: "+
+		sentences = append(sentences, fmt.Sprintf("%s has been kept for over five minutes, "+
+			"and may hold the text of an erased document. It may also be the last copy of some edits, "+
+			"so it stays until a site with a full copy answers: "+
 			"start the other sites, or delete the folder if erasing matters more.", folder))
 	}
 	return sentences

@@ -54,7 +54,8 @@ func (t *scan) places(quotation string, exact bool, from, to int) (places Places
 	return places
 }
 
-// exactlyAt finds a quotation's very characters where a match begins. A line end there may be two, and the quotation only the second.
+// exactlyAt finds a quotation's very characters where a match begins.
+// A line end there may be two, and the quotation only the second.
 func (t *scan) exactlyAt(m Match, quotation string, to int) (_ Match, found bool) {
 	length := utf8.RuneCountInString(quotation)
 	for _, at := range []int{m.From, m.From + 1} {

@@ -11,7 +11,8 @@ import (
 	"quillmesh.dev/quillmesh/internal/node/store"
 )
 
-// With no other site to be heard, a store that was set aside may be the last copy. Only the operator may choose to delete it.
+// With no other site to be heard, a store that was set aside may be the last copy.
+// Only the operator may choose to delete it.
 func TestAStoreThatWasSetAsideIsNamedOnceItsErasedTextIsOverdue(t *testing.T) {
 	t.Parallel()
 	f := startPlainFirm(t, lab.Config{Delays: &lab.Delays{}})

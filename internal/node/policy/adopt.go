@@ -29,13 +29,15 @@ func (l *List) want(theirs *lineage, p purpose) {
 	}
 }
 
-// mayLetIn reports whether a record can let someone in, or change which records do. All others are safe to take from any list.
+// mayLetIn reports whether a record can let someone in, or change which records do.
+// All others are safe to take from any list.
 func (r record) mayLetIn() bool {
 	isShareOrLift := r.subject.rule != "" && !r.shutsOut
 	return isShareOrLift || r.cutoff != nil || r.restore != "" || len(r.confirms) > 0
 }
 
-// takeFrom takes what it may of the records in a peer's answer, and reports whether it has held any back. The caller holds the lock.
+// takeFrom takes what it may of the records in a peer's answer, and reports whether it has held any back.
+// The caller holds the lock.
 func (l *List) takeFrom(a answer, records []record) (isHeld bool) {
 	if l.isKin(a) {
 		l.add(records...)
@@ -92,8 +94,9 @@ func (l *List) adopt(theirs []record) {
 	signal(l.toSave)
 }
 
-// merge is for a list whose claim is as good as this one's. If either has been used since they parted, only an administrator
-// can say what should be in force. So they merge as a new restore, which closes the cluster and keeps only what both had in force.
+// merge is for a list whose claim is as good as this one's. If either has been used since they parted,
+// only an administrator can say what should be in force. So they merge as a new restore,
+// which closes the cluster and keeps only what both had in force.
 func (l *List) merge(theirs *lineage, records []record) {
 	own := l.lineage()
 	if includes(own.restores, theirs.used) && includes(theirs.restores, own.used) {
@@ -114,8 +117,9 @@ func (l *List) merge(theirs *lineage, records []record) {
 	})
 	cutoff, _ := encodeRecord(content{Cutoff: common})
 	l.add(append([]record{restore, cutoff}, records...)...)
-	slog.Warn("two sites' disks are from different restores, and nothing shows which goes on: only the shares and liftings of walls " +
-		"that both had stay in force. With security on, only administrators get in until one runs `quillmesh reopen`")
+	slog.Warn("two sites' disks are from different restores, and nothing shows which goes on: " +
+		"only the shares and liftings of walls that both had stay in force. " +
+		"With security on, only administrators get in until one runs `quillmesh reopen`")
 }
 
 func includes(all, some []string) bool {

@@ -97,7 +97,8 @@ func (l *List) claimOf(s side, cluster Cluster) claim {
 	return noClaim
 }
 
-// servesTogether counts the replicas of a node on a blank or restored disk for any side, since another site has refilled them.
+// servesTogether counts the replicas of a node on a blank or restored disk for any side,
+// since another site has refilled them.
 func (l *List) servesTogether(s side, cluster Cluster) bool {
 	if !s.isOwn && l.origin == inUse {
 		cluster.Standing = Standing{}

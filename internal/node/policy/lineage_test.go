@@ -9,6 +9,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/identity/access"
 	"quillmesh.dev/quillmesh/internal/identity/auth"
+	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
 func TestADiskFromAGivenUpRestoreEndsNoShare(t *testing.T) { afterADrill(t, attempts()[:1]) }
@@ -111,7 +112,8 @@ func (n *network) holdDrill(random *rand.Rand, names []string) (d drill) {
 	return d
 }
 
-// watch looks at each list for two seconds, from the moment at which it is complete, since that is when a node lets people in.
+// watch looks at each list for two seconds, from the moment at which it is complete,
+// since that is when a node lets people in.
 func (n *network) watch(names []string, inForce, void []lettingIn) {
 	n.Helper()
 	for range 400 {
@@ -148,7 +150,8 @@ func eachDrill(t *testing.T, seeds uint64, scenario func(n *network, random *ran
 	}
 }
 
-// The law: whenever one site's disks come from a restore that was given up, every node lets in just those whom the cluster did.
+// The law: whenever one site's disks come from a restore that was given up,
+// every node lets in just those whom the cluster did.
 func TestOneSitesDisksFromADrillChangeNobodysAccess(t *testing.T) {
 	eachDrill(t, 48, func(n *network, random *rand.Rand, names []string, d drill) {
 		strays := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return name[0] != 'c' })
@@ -197,6 +200,20 @@ func TestASiteThatStillRunsOnADrillsDisksGivesWayToTheOtherTwo(t *testing.T) {
 		n.watch(returning, slices.Concat(d.common, d.own), d.givenUp)
 		n.watch(names, slices.Concat(d.common, d.own), d.givenUp)
 		n.wantClosed(false, names)
+	})
+}
+
+func TestABlankNodeBesideARetiredSiteGetsTheListOfARestoredCluster(t *testing.T) {
+	eachDrill(t, 8, func(n *network, random *rand.Rand, names []string, d drill) {
+		n.start(names...)
+		n.restoreAll(names, d.backup, true)
+		pair := names[:len(names)/3*2]
+		n.stop(names[len(pair)-1:]...)
+		n.with(func() { n.pair = mesh.SiteSetOf(0, 1) })
+		n.putBack(pair[len(pair)-1], nil)
+		n.start(pair[len(pair)-1])
+		n.watch(pair, slices.Concat(d.common, d.own), d.givenUp)
+		n.wantClosed(false, pair)
 	})
 }
 

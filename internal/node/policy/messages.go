@@ -28,8 +28,8 @@ func (l *List) Hear(from string, message []byte) {
 		records, err := l.readAll(d.Records)
 		if err == nil {
 			a := answer{
-				asked: time.Duration(d.Asked), standing: decodeStanding(d.Standing), started: time.Now().Add(-time.Duration(d.Running)),
-				origin: origin(d.Origin), lineage: decodeLineage(d.Lineage),
+				asked: time.Duration(d.Asked), started: time.Now().Add(-time.Duration(d.Running)),
+				standing: decodeStanding(d.Standing), origin: origin(d.Origin), lineage: decodeLineage(d.Lineage),
 			}
 			l.hearDifference(from, d.Run, a, Stamp(d.Stamp), records)
 		}

@@ -59,7 +59,8 @@ func (o *Ops) retryUnderFormerName(ctx context.Context, edit Edit, refusal error
 		return Ack{}, err
 	case hasExpired:
 		return o.retryOfExpired(ctx, edit, refusal)
-	case err == nil && len(named) == 0 && edit.Digest != "": // Its base may be later than its first copy's, as a reply's is.
+	case err == nil && len(named) == 0 && edit.Digest != "":
+		// Its base may be later than its first copy's, as a reply's is.
 		ack, err := o.retryByText(ctx, edit, refusal)
 		if problem.Has(err, problem.VersionTooOld) {
 			return Ack{}, refusal
@@ -75,7 +76,8 @@ func (o *Ops) retryUnderFormerName(ctx context.Context, edit Edit, refusal error
 
 func withoutRealName(a Author) Author { return Author{Name: text.LoginOf(a.Name), Agent: a.Agent} }
 
-// retryAsAnyOf tries an edit under each of the names that is another of its author's. If none fits, it gives the refusal.
+// retryAsAnyOf tries an edit under each of the names that is another of its author's.
+// If none fits, it gives the refusal.
 func (o *Ops) retryAsAnyOf(ctx context.Context, edit Edit, authors []Author, refusal error) (Ack, error) {
 	tried := map[Author]bool{edit.Author: true}
 	for _, former := range authors {

@@ -28,7 +28,7 @@ export function condition(views: Views, site: string): [good: boolean, words: st
   return [true, up < nodes.length ? `Saving, on ${up} of ${plural(nodes.length, "node")}` : "Saving edits"];
 }
 
-/** What the ends of a link say of it. An end that does not answer this page says nothing, which is no sign that the link is down. */
+/** What the ends of a link say of it. That one does not answer this page is no sign that the link is down. */
 function linkCondition(views: Views, a: string, b: string): [kind: "up" | "down" | "relayed" | "unknown", words: string] {
   const reports = [linkFrom(views, a, b), linkFrom(views, b, a)].filter((report) => report !== undefined);
   if (reports.length === 0) return ["unknown", "unknown"];
