@@ -27,6 +27,13 @@ func TestASiteKeepsItsFullCopyThoughItsShardsCannotMoveBackWhileAnotherIsAway(t 
 	settle(t, site...)
 	site[0].Kill()
 	settle(t, site[1])
+	// The others retired Varnholm when its node ended, and are free of that only in a view of three.
+	for _, n := range cluster.Except(site) {
+		eventually(t, func() error {
+			isUnjoined := func(s node.ShardStatus) bool { return s.State != "live" || len(s.Roster) < 3 }
+			return complain(slices.ContainsFunc(statusOf(t, n).Shards, isUnjoined), "%s is not yet in views of three", n)
+		})
+	}
 	away[0].Pause()
 	retire(t, lab.Northmoor, lab.Group{site[1], cluster.Site(lab.KestrelBay)[0]})
 	must(t, site[0].Start())

@@ -194,6 +194,7 @@ func (l *List) advanceTo(asked time.Duration) {
 		return Standing{}, l.answers[peer].asked >= asked
 	}
 	if int64(asked) > l.asOf.Load() && l.prevails(asked) && newQuorum(l.config.Site, l.cluster(), answered).vouches() {
+		l.wanted = nil
 		l.settleOrigin()
 		l.asOf.Store(int64(asked))
 		if l.awaitsImported() {

@@ -43,7 +43,11 @@ func (l *List) isKin(a answer) bool {
 	if a.lineage == nil || a.origin == blank {
 		return true
 	}
-	return slices.Equal(l.lineage().restores, a.lineage.restores)
+	own, theirs := l.lineage(), a.lineage
+	// While one restore is being made, several nodes may each record it, and those records are no dispute.
+	isUnderWay := func(id string) bool { return !slices.Contains(own.used, id) && slices.Contains(theirs.restores, id) }
+	return slices.Equal(own.restores, theirs.restores) ||
+		slices.Equal(own.used, theirs.used) && slices.ContainsFunc(own.restores, isUnderWay)
 }
 
 // A side is the nodes of one lineage that have answered a comparison.
@@ -134,7 +138,6 @@ func (l *List) prevails(asked time.Duration) bool {
 	cluster := l.cluster()
 	own, others, heardAllHosts := l.sidesAt(asked, cluster)
 	if len(others) == 0 {
-		l.wanted = nil
 		return true
 	}
 	rival := slices.MaxFunc(others, func(a, b side) int { return int(l.claimOf(a, cluster) - l.claimOf(b, cluster)) })
@@ -145,7 +148,6 @@ func (l *List) prevails(asked time.Duration) bool {
 	switch {
 	case !heardAllHosts && (ours == servesTogether) == (theirs == servesTogether): // Those still to answer may tip it.
 	case ours > theirs:
-		l.wanted = nil
 		return true
 	case ours < theirs && isRivalAlone:
 		l.want(rival.lineage, toAdopt)

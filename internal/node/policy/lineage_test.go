@@ -144,6 +144,10 @@ func eachDrill(t *testing.T, seeds uint64, scenario func(n *network, random *ran
 			t.Parallel()
 			run(t, names, func(n *network) {
 				random := rand.New(rand.NewPCG(seed, 0))
+				n.far = map[string]time.Duration{}
+				for _, name := range names {
+					n.far[name] = time.Duration(random.IntN(80_000)) * time.Microsecond
+				}
 				scenario(n, random, names, n.holdDrill(random, names))
 			})
 		})

@@ -78,7 +78,8 @@ type network struct {
 	cut     map[string]bool
 	apart   map[string]bool // these reach only each other
 	drained map[string]bool
-	pair    mesh.SiteSet // that has retired the third site
+	far     map[string]time.Duration // what is added to the delay of all that a node sends
+	pair    mesh.SiteSet             // that has retired the third site
 
 	undropped mesh.SiteSet // silent, and still in the views
 	lost      []lostMessage
@@ -122,9 +123,10 @@ func (n *network) reach(from, to string) (l *List) {
 
 func (n *network) start(names ...string) {
 	for _, name := range names {
+		delay := 40*time.Millisecond + n.far[name]
 		send := func(to string, message []byte) {
 			n.sentBytes.Add(int64(len(message)))
-			time.AfterFunc(40*time.Millisecond+time.Duration(n.slower.Load()), func() {
+			time.AfterFunc(delay+time.Duration(n.slower.Load()), func() {
 				if l := n.reach(name, to); l != nil {
 					l.Hear(name, message)
 				} else {

@@ -35,6 +35,8 @@ If the claims are equal, as with the cluster's disk, the drill's and a blank one
 - At first a list also counted as kin one that was as it had itself been earlier in its run, to smooth the moment in which a restore's record spreads.
   That is not symmetric. In 1 of 24 seeds one node kept a restore that the others would never take. And a site that still ran on the drill would have taken the returning cluster for its own past.
   Equal sets are simpler, and the claims settle the spreading too.
+- A list forgot what it had asked for whenever the first answer of a round came from its own side, and so never adopted. Links of equal delay hid that, but for the race detector's ordering. The tests now draw each node's delay.
+- Equal sets alone were too strict for a merge among six nodes. Each makes its own record of it, and a few of some hundred seeds were still weighing those after 4 s. Lists that share an unused restore, and all their used ones, now merge.
 - A loser that emptied its list and then fetched the winner's would have been open, and without its lifts, for a round trip.
 - News of records carries no lineage. Two nodes of one site, both on the drill's disks, would have passed its shares on as news. So a list that has been through a restore sends none until it is complete.
 
@@ -46,5 +48,5 @@ If the claims are equal, as with the cluster's disk, the drill's and a blank one
 - Data directories that are copied back without `disk restore` leave no restore, and so have no lineage of their own.
 
 ## Tests
-`TestADiskFromADrillLiftsNoWallAndPutsNoneBack` has real processes. `policy/lineage_test.go` has 88 seeded drills, on three nodes and on six, with records that name their makers and ones that do not.
+`TestADiskFromADrillLiftsNoWallAndPutsNoneBack` has real processes. `policy/lineage_test.go` has 96 seeded drills, on three nodes and on six, with records that name their makers and ones that do not.
 The stray disk comes to a cluster at work, starts with it, starts with another restore, or is still running. Each list is looked at every 5 ms from the moment that it is complete.
