@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"quillmesh.dev/quillmesh/client"
+	"quillmesh.dev/quillmesh/internal/identity/access"
 )
 
 func init() {
@@ -36,7 +37,7 @@ func addShareCommand() {
 	flags := addClientCommand(command, usualTimeout, func(ctx context.Context, c *client.Client, args []string) error {
 		switch {
 		case end != "":
-			return c.Unshare(ctx, args[0], end)
+			return endShare(ctx, c, args[0], end)
 		case share.Name == "" && share.Group == "":
 			return printWholeList(c.Shares(ctx, args[0]))
 		}
@@ -47,7 +48,7 @@ func addShareCommand() {
 	flags.StringVar(&share.Name, "name", "", "share it with this person or agent")
 	flags.StringVar(&share.Group, "group", "", "share it with this group")
 	flags.StringVar(&share.Role, "role", "reader", "reader or editor")
-	flags.StringVar(&end, "end", "", "the ID of a share to end")
+	flags.StringVar(&end, "end", "", "the ID of a share to end, with any that repeat it")
 	command.MarkFlagsMutuallyExclusive("name", "group", "end")
 }
 
@@ -57,15 +58,26 @@ func replaceShare(ctx context.Context, c *client.Client, doc string, share clien
 		return err
 	}
 	all, err := c.Shares(ctx, doc)
-	if i := slices.IndexFunc(all.Items, func(s client.Share) bool { return s.ID == share.ID }); i >= 0 {
-		share = all.Items[i] // The node may have mended its spelling.
-	}
+	whom := func(s client.Share) []access.Subject { return access.Subjects([]string{s.Name}, []string{s.Group}) }
 	for _, old := range all.Items {
-		if old.Role != share.Role && old.Name == share.Name && old.Group == share.Group {
+		if old.Role != share.Role && slices.Equal(whom(old), whom(share)) {
 			err = errors.Join(err, c.Unshare(ctx, doc, old.ID))
 		}
 	}
 	return err
+}
+
+// endShare also ends those that give the same person or group the same role, or their access would go on.
+func endShare(ctx context.Context, c *client.Client, doc, id string) error {
+	all, err := c.Shares(ctx, doc)
+	if i := slices.IndexFunc(all.Items, func(s client.Share) bool { return s.ID == id }); i >= 0 {
+		for _, twin := range all.Items {
+			if ended := all.Items[i]; twin.ID != id && twin.Role == ended.Role && twin.Name == ended.Name && twin.Group == ended.Group {
+				err = errors.Join(err, c.Unshare(ctx, doc, twin.ID))
+			}
+		}
+	}
+	return errors.Join(err, c.Unshare(ctx, doc, id))
 }
 
 func addWallCommand() {
@@ -90,6 +102,9 @@ func addWallCommand() {
 		spread, err := c.RaiseWallAndDescribe(ctx, wall)
 		if err == nil {
 			printSpread(spread)
+		}
+		if err == nil && !wall.Here { // A site that is cut off cannot list the documents.
+			warnOfUnmatched(ctx, c, wall.Docs)
 		}
 		return err
 	}).Flags()

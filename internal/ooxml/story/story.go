@@ -35,6 +35,8 @@ type Piece struct {
 	node      *ooxml.Node
 	run       *ooxml.Node // that holds it, unless it is a mark
 	isWrapped bool        // in a link or a field
+	isSymbol  bool        // its run has a symbol font
+	wordsFont string      // if so: see FontForWords
 }
 
 // Copy shares no memory with the XML that was read.
@@ -50,6 +52,9 @@ type Change struct {
 	Revision
 	On         *Change // in whose insertion it lies, if any
 	HasUnshown bool    // it inserts or deletes an object, or hidden words
+
+	codes            []*Codes // of the fields whose codes it touches
+	inserts, deletes []byte   // the first of its words
 }
 
 // A Field's result is the pieces [From, To).
@@ -62,6 +67,7 @@ type Field struct {
 	IsOnlyLocked bool
 
 	hasResult bool
+	codes     *Codes
 	markers   []*ooxml.Node
 	change    *Change // that inserts or deletes its start
 }
@@ -150,6 +156,7 @@ func (r *reader) read(n *ooxml.Node, c context) {
 	case n.Name == "fldSimple":
 		r.beginField(n, c)
 		depth := len(r.open)
+		r.open[depth-1].addCode(n.Attr("instr"), c.Tracking)
 		if r.children(n, c); len(r.open) >= depth {
 			r.open = r.open[:depth]
 			r.endField()
@@ -194,7 +201,12 @@ func (r *reader) add(words string, n *ooxml.Node, c context) {
 	case c.isHidden:
 		r.unshown(c)
 	default:
-		r.Pieces = append(r.Pieces, Piece{c.Tracking, words, c.note, "", n, c.run, c.inLink || len(r.open) > 0})
+		p := Piece{Tracking: c.Tracking, Words: words, Note: c.note, node: n, run: c.run, isWrapped: c.inLink || len(r.open) > 0}
+		if p.isSymbol = c.run != nil && IsSymbolFont(c.font); p.isSymbol {
+			p.wordsFont = r.styles.FontForWords(c.run.Child("rPr").Val("rStyle"), c.paragraphStyle)
+		}
+		r.Pieces = append(r.Pieces, p)
+		c.noteWords(words)
 		r.pass(c)
 	}
 }
@@ -312,8 +324,11 @@ func (r *reader) fieldPart(n *ooxml.Node, c context) {
 		r.endField()
 	case part == "separate":
 		r.endCode()
-	case len(r.open[top].Code) < longestCode && (c.Inserted == nil || c.Inserted == r.open[top].change):
-		r.open[top].Code += n.Text()
+	default:
+		f := &r.open[top]
+		if f.addCode(n.Text(), c.Tracking); len(f.Code) < longestCode && (c.Inserted == nil || c.Inserted == f.change) {
+			f.Code += n.Text()
+		}
 	}
 }
 

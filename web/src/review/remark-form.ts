@@ -15,6 +15,10 @@ interface Options<About> {
   /** What its button says, if not the label. */
   action?: string;
   longest?: number;
+  /** The spaces and line ends around the words are part of them. */
+  isExact?: boolean;
+  /** Is told what the box holds, whenever that changes. */
+  changed?(text: string): void;
   /** What to keep with the draft. */
   about?(): About | undefined;
 }
@@ -30,12 +34,14 @@ export class RemarkForm<About = never> {
 
   private box: HTMLTextAreaElement;
   private shared = h("input", { type: "checkbox" });
+  /** The box has the focus only because something was sent from it. */
+  private isDone = false;
   private choice = h("label", {}, this.shared, "Show to the other side");
 
   constructor(
     label: string,
     private key: string,
-    { send, declines, cancel, mayShare, about, action = label, longest = mostCommentUnits }: Options<About>,
+    { send, declines, cancel, mayShare, about, isExact, changed, action = label, longest = mostCommentUnits }: Options<About>,
   ) {
     const box = h("textarea", { "aria-label": label, placeholder: `${label}…`, rows: 2, required: true, maxlength: longest });
     const draft = JSON.parse(sessionStorage.getItem(key) ?? "{}");
@@ -43,7 +49,7 @@ export class RemarkForm<About = never> {
     const onsubmit = (event: Event) => {
       event.preventDefault();
       if (declines?.()) return;
-      const [text, external] = [box.value.trim().toWellFormed(), this.shared.checked];
+      const [text, external] = [(isExact ? box.value : box.value.trim()).toWellFormed(), this.shared.checked];
       this.clear();
       if (text !== "") send(text, external);
     };
@@ -55,6 +61,8 @@ export class RemarkForm<About = never> {
     this.mayShare = !!mayShare;
     box.oninput = () =>
       box.value ? sessionStorage.setItem(key, JSON.stringify({ text: box.value, about: about?.() })) : sessionStorage.removeItem(key);
+    for (const event of ["input", "focus"]) box.addEventListener(event, () => changed?.(box.value));
+    box.onfocus = () => (this.isDone = false);
     box.onkeydown = (event) => void (event.key === "Enter" && (event.ctrlKey || event.metaKey) && this.dom.requestSubmit());
   }
 
@@ -65,7 +73,13 @@ export class RemarkForm<About = never> {
   }
 
   get isInUse(): boolean {
-    return this.box.value !== "" || document.activeElement === this.box;
+    return this.box.value !== "" || (document.activeElement === this.box && !this.isDone);
+  }
+
+  /** Sends what has been typed, if anything, and leaves the box. */
+  sendAnyWords(): void {
+    if (this.box.value !== "") this.dom.requestSubmit();
+    if (document.activeElement === this.box) this.dom.closest<HTMLElement>(".card")?.focus({ preventScroll: true });
   }
 
   /** `words` fill the box, unless it has a draft. */
@@ -75,7 +89,7 @@ export class RemarkForm<About = never> {
   }
 
   private clear(): void {
-    [this.box.value, this.shared.checked] = ["", false];
+    [this.box.value, this.shared.checked, this.isDone] = ["", false, true];
     sessionStorage.removeItem(this.key);
   }
 }
