@@ -38,7 +38,7 @@ type line struct {
 
 // describe gives a conflict the wordings of its latest sides, in the order of their rivals that are listed.
 func (lines script) describe(c *Conflict, listed, all []rival) {
-	sides := lines.sides()
+	sides := lines.sides(typistsOf(all))
 	if whole, disturbed, ok := lines.mended(all); ok {
 		lines, c.Original = whole, whole.original(all)
 		c.Cut = c.Cut || slices.ContainsFunc(sides, func(s side) bool { return slices.ContainsFunc(disturbed, s.mayHaveSeenBystanderOf) })
@@ -130,9 +130,9 @@ func (r *conflictReader) appendWords(lines script, w words, open spans, total *t
 	return append(lines, line{words: w})
 }
 
-// sides puts each edit in a side whose last edit it had seen. If there are several, it is the one whose words it follows,
-// or else the latest that has only deleted so far, or else the latest.
-func (lines script) sides() (sides []side) {
+// sides puts each edit in a side whose last edit it had seen, or in its typist's. If there are several, it is the one
+// whose words it follows, or else the latest that has only deleted so far, or else the latest.
+func (lines script) sides(typists typists) (sides []side) {
 	actors, isRival, follows := map[ConflictID]*actor{}, map[ConflictID]bool{}, map[ConflictID]ConflictID{}
 	var inserters []*actor
 	hasWords := func(a *actor) bool {
@@ -158,7 +158,7 @@ func (lines script) sides() (sides []side) {
 	for _, a := range slices.SortedFunc(maps.Values(actors), compareActors) {
 		chosen, best := -1, 0
 		for i, s := range sides {
-			if last := s[len(s)-1]; last.author != a.author || !last.isIn(a.base) {
+			if last := s[len(s)-1]; last.author != a.author || !last.isIn(a.base) && !typists.join(s, a) {
 				continue
 			}
 			if fit := 2*bit(s.has(follows[a.edit])) + bit(!slices.ContainsFunc(s, hasWords)); fit >= best {

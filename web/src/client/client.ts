@@ -5,7 +5,7 @@ import { Negotiation } from "./negotiation";
 import { Owners } from "./owners";
 import { docPath, idInPath } from "./path";
 import type { Ack, Edit, Listed, Node, RangeEvent, Reading, Replacement, Share, Spread, Wall, WatchEvent } from "./protocol";
-import { GivenUp, isFinal, Problem, routeOf, Uncertain } from "./protocol";
+import { GivenUp, isFinal, Problem, routeOf, Uncertain, typistMark } from "./protocol";
 import { type Page, Review } from "./review";
 import type { Slice } from "./structure";
 
@@ -68,6 +68,11 @@ const randomText = (length: number) =>
 /** A writer that nobody has used before. */
 export function newWriter(name: string): string {
   return `${name}/${randomText(12)}`;
+}
+
+/** A writer for one person's keys. All its edits at a place are one side of a conflict, whatever their bases: see docs/review.md. */
+export function newTypist(name: string): string {
+  return newWriter(name + typistMark + randomText(8));
 }
 
 const idOf = (call?: Call) => ((call?.body as { id?: string } | undefined)?.id ?? call?.query?.id)?.toString();

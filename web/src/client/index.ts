@@ -1,5 +1,5 @@
 // The TypeScript client's public names. Client is enough for a program; Session and Sync keep a live view for a person.
-export { Client, newWriter, type RangeOptions, type WordExport } from "./client";
+export { Client, newTypist, newWriter, type RangeOptions, type WordExport } from "./client";
 export * from "./negotiation";
 export * from "./protocol";
 export * from "./review";

@@ -34,6 +34,11 @@ export interface Edit {
 export const routeOf = ({ operations, undo, patches }: Pick<Edit, "operations" | "undo" | "patches">) =>
   operations || undo || patches.some(({ slice, copy }) => slice || copy) ? "structure" : "edits";
 
+/** Begins the part of an ID that names a typist: see `newTypist`. */
+export const typistMark = "/keys-";
+
+export const isTypist = (writer: string) => writer.includes(typistMark);
+
 /** An edit by quotation. `old` must occur once in the text at `base`, or once between `from` and `to`. */
 export interface Replacement extends Omit<Edit, "patches" | "operations" | "exact" | "retypes" | "undo"> {
   old: string;

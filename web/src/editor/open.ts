@@ -1,4 +1,4 @@
-import { type Draft, newWriter, Session, Sync } from "../client";
+import { type Draft, newTypist, Session, Sync } from "../client";
 import { mayChangeText, type Visit } from "../pages/connect";
 import { claim, claimBack, draftKey, draftKeys, loadDraft } from "./drafts";
 
@@ -25,7 +25,7 @@ export async function open({ client, me }: Visit, doc: string): Promise<Opened> 
 
   // A reload shows what this tab has saved, even at a site that is behind, unless no such site can be found.
   const caughtUp = left && (await client.read(doc, { after: [left.latest], signal: AbortSignal.timeout(patienceMs) }).catch(() => null));
-  const writer = newWriter(me.secure ? me.name : "editor");
+  const writer = newTypist(me.secure ? me.name : "editor");
   const key = draftKey(doc, me, writer);
   const [snapshot] = await Promise.all([caughtUp ?? client.read(doc), claim(key)]);
   return { sync: new Sync(writer, snapshot), key };

@@ -19,6 +19,7 @@ import { ReviewTools } from "../review";
 import { StructureTools } from "../structure";
 import { noStyles } from "../structure/looks";
 import type { Styles } from "../structure/protocol";
+import { Aim } from "../sync/aim";
 import type { Change } from "../sync/change";
 import type { Overlap } from "../sync/overlap";
 import { type Layout, TextView } from "../view/text-view";
@@ -65,7 +66,8 @@ class EditorPage implements Host {
   ) {
     const layout: Layout = { blocks: (lines, text) => lines.map((line) => plainParagraph(line, text)) };
     this.session = new Session(visit.client, doc, opened.sync, this, visit.me.secure ? visit.me.name : displayName(visit.me));
-    this.view = new TextView(opened.sync.view(), mayEdit(visit.me), layout, (changes) => this.typed(changes));
+    opened.sync.aim = new Aim(opened.sync);
+    this.view = new TextView(opened.sync.view(), mayEdit(visit.me), layout, opened.sync.aim, (changes) => this.typed(changes));
     this.view.onSelect(() => opened.sync.select(this.view.selectedRanges[0]));
     this.editor = new EditorContext(this.view, this.session);
     this.structure = new StructureTools(this.editor, visit, () => this.review.flush());

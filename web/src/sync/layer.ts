@@ -38,14 +38,14 @@ export class Layer {
     return view;
   }
 
-  /** Records sorted changes that the person made to the view. `rival` is the number of any that goes ahead of them. */
-  type(changes: readonly Change[], rival?: number): void {
+  /** Records sorted changes that the person made to the view. `told` says which rival goes ahead of them, if any does. */
+  type(changes: readonly Change[], told?: Pick<Piece, "rival" | "seenAt">): void {
     for (const { from, to, insert } of changes.toReversed()) {
       const start = split(this.pieces, visible, from);
       const end = split(this.pieces, visible, to);
       for (let i = start; i < end; i++) this.pieces[i].removed ??= "typed";
       this.pieces.splice(start, 0, { length: insert.length, text: insert, added: "typed" });
-      if (rival) for (let i = start; i <= end; i++) this.pieces[i].rival = rival;
+      if (told) for (let i = start; i <= end; i++) Object.assign(this.pieces[i], told);
     }
     this.pieces = tidy(this.pieces);
   }

@@ -17,12 +17,26 @@ interface Placed extends Range {
 }
 
 const isTyped = ({ piece }: Placed) => piece.added === "typed" || (piece.removed === "typed" && !piece.isStandIn);
+const isRemoved = ({ piece }: Placed) => !piece.added;
 const isSent = ({ piece }: Placed) => (piece.added ?? piece.removed) === "sent";
 
 /** It is exact, so that what becomes of the paragraphs is left for the next edit to say. */
 export function rivalOf(base: string, patches: Patch[], retypes: boolean): Omit<Edit, "id"> | undefined {
   const exact = patches.map((patch) => (patch.insert ? patch : { ...patch, slice: { text: "" } }));
   return patches.length > 0 ? { base, patches: exact, operations: [], exact: true, retypes } : undefined;
+}
+
+/** A rival that deletes some ranges of its base. At an empty one it only inserts. */
+export function rivalAt(base: string, places: Range[], retypes: boolean): Omit<Edit, "id"> | undefined {
+  const patches = joinRanges(places).map(({ from, to }) => (from < to ? { at: from, delete: to - from } : { at: from, insert: standIn }));
+  return rivalOf(base, patches, retypes);
+}
+
+/** Whether a rival deletes all that an earlier one does, which is then needless. */
+export function supersedes(rival: Omit<Edit, "id">, earlier: Edit): boolean {
+  const isRepeated = ({ at, delete: count }: Patch) =>
+    !!count && rival.patches.some((patch) => patch.at <= at && at + count <= patch.at + (patch.delete ?? 0));
+  return rival.base === earlier.base && earlier.patches.every(isRepeated);
 }
 
 /** More might not fit in one request. */
@@ -33,10 +47,9 @@ const mostCarriedUnits = 100_000;
  * It gives nothing if they have to follow in the next edit, as new paragraphs do: those are stated about the present sheet.
  */
 export function withWords(rival: Edit, number: number, layer: Layer): Edit | undefined {
-  const told = layer.pieces.filter((piece) => piece.rival === number);
-  const added = told.filter((piece) => piece.added);
+  const added = layer.pieces.filter((piece) => piece.added && piece.rival === number);
   const canGo = ({ seenAt, text = "" }: Piece) => seenAt !== undefined && !text.includes("\n");
-  if (added.length === 0 || !told.every(canGo) || sum(added, visible) > mostCarriedUnits) return undefined;
+  if (added.length === 0 || !added.every(canGo) || sum(added, visible) > mostCarriedUnits) return undefined;
   const deletions = rival.patches.filter((patch) => patch.delete);
   const insertions: Patch[] = [];
   for (const { seenAt = 0, text = "" } of added) {
@@ -67,13 +80,12 @@ export class Meeting {
     private base: string,
     /** The number that its rival will have. */
     private number: number,
+    /** Whether the cluster takes all the writer's edits for one side: see `newTypist`. */
+    private isTypist: boolean,
   ) {}
 
   get rival(): Omit<Edit, "id"> | undefined {
-    const patches = joinRanges(this.places).map(({ from, to }) =>
-      from < to ? { at: from, delete: to - from } : { at: from, insert: standIn },
-    );
-    return rivalOf(this.base, patches, this.retypes);
+    return rivalAt(this.base, this.places, this.retypes);
   }
 
   /**
@@ -88,8 +100,15 @@ export class Meeting {
       const [first, last] = [lastIndex(changes, (change) => change.to < from) + 1, lastIndex(changes, (change) => change.from <= to)];
       for (const change of changes.slice(first, last + 1)) {
         const touched = run.filter((placed) => touches(placed, change));
-        if (rivalsOfSent && touched.some(isSent)) this.hasMetSent = true;
-        else if (touched.some(isTyped) && !touched.some(isTold)) this.add(change, run, run.filter(isUntold));
+        const hasMetSent = rivalsOfSent && touched.some(isSent);
+        this.hasMetSent ||= hasMetSent;
+        const untold = run.filter(isUntold);
+        // A second rival beside the edit on its way would be a side of its own, unless both are a typist's.
+        const isNews = hasMetSent ? this.isTypist && untold.some(isRemoved) : touched.some(isTyped) && !touched.some(isTold);
+        const uncarried = (one: Placed) => isTyped(one) && !(isTold(one) && one.piece.seenAt !== undefined);
+        if (this.isTypist && losesItsPlace(run, change) && run.some((one) => !isRemoved(one) && uncarried(one)))
+          this.add(change, run, run.filter(isTyped));
+        else if (isNews) this.add(change, run, untold);
       }
     }
   }
@@ -103,14 +122,15 @@ export class Meeting {
     const { text } = this.layer;
     this.retypes ||= typed.some(({ piece }) => piece.added);
     for (const { piece } of typed) piece.rival = this.number;
-    const all = joinRanges(typed);
+    // The base lacks the edit on its way, so the rival repeats what that deletes here.
+    const all = joinRanges(run.filter((one) => typed.includes(one) || (one.piece.removed === "sent" && !one.piece.added)));
     const deleted = all.filter(({ from, to }) => from < to);
     let places = deleted.some((range) => touches(range, other)) ? deleted : all;
     places = places.map(({ from, to }) => ({ from: text.toPoints(from), to: text.toPoints(to) }));
     for (const patches of this.since.toReversed()) places = places.flatMap((place) => before(place, patches));
     this.places.push(...places);
     // Beside words of the person's that the base lacks, the cluster might put these on the wrong side.
-    const isAlone = run.length === typed.length && all.every((range) => this.offsetInBase(range) !== undefined);
+    const isAlone = !run.some((one) => one.piece.added && !typed.includes(one)) && all.every((range) => this.offsetInBase(range) !== undefined);
     for (const placed of typed) placed.piece.seenAt = isAlone ? this.offsetInBase(placed) : undefined;
   }
 
@@ -124,6 +144,11 @@ export class Meeting {
     }
     return place.from;
   }
+}
+
+/** Whether another's change deletes the character that some unsent words follow. On a later version they would go in front of it. */
+function losesItsPlace(run: Placed[], change: Change): boolean {
+  return change.from < run[0].from && run[0].from <= change.to && !run.some(({ piece }) => piece.added === "sent");
 }
 
 /** The person's changes: each is some neighbouring pieces that are added or removed. */

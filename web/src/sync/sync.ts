@@ -7,17 +7,20 @@
 // Only the cluster says which character is which. No two texts are ever compared, because a rival's
 // letters may equal the old ones. Where the cluster cannot say, unsaved changes are set aside for the person.
 
-import { type CatchUp, type CatchUpRequest, type ChangeEvent, type Edit, isCatchUp, type Patch, type Snapshot } from "../client/protocol";
+import { type CatchUp, type CatchUpRequest, type ChangeEvent, type Edit, isCatchUp, isTypist, type Patch, type Snapshot } from "../client/protocol";
 import { joinRanges, lastIndex, overlaps, type Range, takingIn, touches } from "../view/positions";
+import type { Aim } from "./aim";
 import type { Change } from "./change";
 import { Choice } from "./choice";
+import { rivalFor, takenFrom } from "./claim";
 import { type Excerpt, restoreLayer, takeExcerpts } from "./excerpt";
 import { type Held, moveHeld } from "./held";
 import { Layer } from "./layer";
-import { Meeting, withWords } from "./meeting";
+import { Meeting, supersedes, withWords } from "./meeting";
 import { type Collision, findOverlaps, type Overlap } from "./overlap";
-import { isPlain, isUntouched, shared, sum, visible } from "./pieces";
+import { isPlain, isUntouched, type Piece, shared, sum, visible } from "./pieces";
 import { contentOf } from "./request";
+import type { Taken } from "./run";
 import { lostTo, type SetAside, setAside, structureAside } from "./set-aside";
 import { blindManner, type Stated } from "./statement";
 import { Trail } from "./trail";
@@ -95,6 +98,9 @@ export class Sync {
   /** The page is fetching what it needs to state the latest changes. No new edit starts meanwhile. */
   stating = false;
 
+  /** Without it, each key is taken to be aimed at the view as it is. */
+  aim?: Aim;
+
   private layer: Layer;
   private trail: Trail;
   private sent?: Sent;
@@ -148,6 +154,12 @@ export class Sync {
     return this.layer.view();
   }
 
+  /** A short part of the view. */
+  slice(from: number, to: number): string {
+    const taken = takenFrom(this.layer, { from, to }, visible, { version: this.version, edits: 0 });
+    return taken.map(({ text }) => text).join("");
+  }
+
   /** Whether anything typed is not yet known to be on two sites' disks. */
   get unsaved(): boolean {
     return this.sent?.saved && !this.sent.isRival ? this.hasTyped : !this.settled;
@@ -193,14 +205,19 @@ export class Sync {
   /** Records that the person has selected a range of the view, or moved the cursor. */
   select({ from, to }: Range): void {
     this.choice = from < to ? new Choice({ from, to }, this.layer, this.version) : undefined;
+    this.aim?.select({ from, to });
   }
 
   /** Records sorted changes that the person made to the view. */
   type(changes: readonly Change[]): void {
-    const rival = this.choice?.rivalFor(changes);
-    this.queue(rival);
+    if (changes.length === 0) return void this.claim();
+    const { aim, layer, version } = this;
+    const chosen = this.choice?.rivalFor(changes);
+    this.queue(chosen);
     this.choice = undefined;
-    this.layer.type(changes, rival && this.rivals.count);
+    const isNear = aim?.minds({ from: changes[0].from, to: changes.at(-1)!.to });
+    aim?.type(changes, isNear ? changes.flatMap((change) => takenFrom(layer, change, visible, { version, edits: 0 })) : undefined);
+    layer.type(changes, this.claim() ?? (chosen && { rival: this.rivals.count }));
     for (const held of this.held) moveHeld(held, changes.toReversed());
   }
 
@@ -280,7 +297,7 @@ export class Sync {
     if (this.adrift) return merge;
 
     const meeting = this.beginMeeting();
-    for (const { id, patches } of event.edits) {
+    for (const [index, { id, patches }] of event.edits.entries()) {
       const isOwn = !!this.sent && id === this.sent.copies[0].id;
       if (isOwn && this.sent!.isRival) {
         this.takeRival(merge, patches ?? []);
@@ -291,7 +308,7 @@ export class Sync {
       } else {
         if (!this.layer.isEmpty) this.meet(meeting, this.toChanges(patches ?? []), true);
         // The person can watch someone type next to them, but was away for a catch-up.
-        this.takeOthers(merge, patches ?? [], id ? overlaps : touches);
+        this.takeOthers(merge, patches ?? [], index, id ? overlaps : touches);
       }
       meeting.pass(patches ?? []);
     }
@@ -333,13 +350,13 @@ export class Sync {
     // On a newer base a refused edit would make no conflict, so only the person can put it among the others' words.
     this.lost ||= !applied && !!(this.sent?.isRival || this.sent?.hasMet || meeting.hasMetSent);
     if (this.lost) return merge;
-    this.takeOthers(merge, others, touches, byOthers);
+    this.takeOthers(merge, others, 0, touches, byOthers);
     if (applied && this.sent!.isRival) this.takeRival(merge, own);
     else if (applied) this.takeOwn(merge, own);
     if (this.lost) return merge;
     for (const patches of [others, own]) meeting.pass(patches);
     this.meet(meeting, this.toChanges(own_deleted), false);
-    this.takeOthers(merge, own_deleted, () => false);
+    this.takeOthers(merge, own_deleted, 2, () => false);
     this.endMeeting(meeting);
 
     this.reach({ version, edits: [{ patches: others }, { patches: own }, { patches: own_deleted }] });
@@ -358,6 +375,7 @@ export class Sync {
     this.layer = new Layer(snapshot.text);
     this.trail = new Trail(snapshot.version);
     this.sent = this.reserved = this.choice = undefined;
+    this.aim?.forget();
     this.rivals.waiting = [];
     this.adrift = this.lost = false;
     for (const held of this.held) held.lost = true;
@@ -398,7 +416,7 @@ export class Sync {
   private startEdit(author?: string): void {
     const [rival, ...later] = this.rivals.waiting;
     this.lastRivalAhead ??= this.rivals.count;
-    if (rival && (this.rivalsBegun < this.lastRivalAhead || this.layer.isEmpty)) {
+    if (rival && (this.rivalsBegun < this.lastRivalAhead || this.layer.isEmpty || this.carriesWords(this.rivalsBegun + 1))) {
       // If an earlier page has saved the typing, that has met only itself. Under its ID the rival is then refused.
       const whole = withWords(rival, this.rivalsBegun + 1, this.layer);
       const id = whole ? (this.reserved ?? `${this.writer}:${++this.count}`) : (!this.wasReservedFree && this.reserved) || rival.id;
@@ -418,7 +436,7 @@ export class Sync {
   }
 
   private beginMeeting(): Meeting {
-    return new Meeting(this.layer, this.version, this.rivals.count + 1);
+    return new Meeting(this.layer, this.version, this.rivals.count + 1, isTypist(this.writer));
   }
 
   private meet(meeting: Meeting, changes: Change[], rivalsOfSent: boolean): void {
@@ -432,6 +450,26 @@ export class Sync {
 
   private queue(rival?: Omit<Edit, "id">): void {
     if (rival) this.rivals.waiting = [...this.rivals.waiting, { ...rival, id: `${this.writer}:over${++this.rivals.count}` }];
+  }
+
+  /** Queues the rival that the person's run of keys needs, if any. */
+  private claim(): Pick<Piece, "rival" | "seenAt"> | undefined {
+    const claim = this.aim?.claim();
+    const { rival, seenAt } = claim ? rivalFor(claim, this.trail) : {};
+    if (!rival) return undefined;
+    const { waiting, count } = this.rivals;
+    // Each costs a round trip, so a run of Backspaces must not queue one for every key.
+    const isLastNeedless = waiting.length > 0 && supersedes(rival, waiting.at(-1)!) && !this.carriesWords(count);
+    if (isLastNeedless) this.rivals = { waiting: waiting.slice(0, -1), count: count - 1 };
+    this.queue(rival);
+    // Typing that went ahead of it would be no part of the conflict.
+    this.lastRivalAhead = undefined;
+    return { rival: this.rivals.count, seenAt };
+  }
+
+  /** Whether there are words for a rival with this number, or a later one, to carry. */
+  private carriesWords(number: number): boolean {
+    return this.layer.pieces.some(({ added, rival = 0, seenAt }) => added && seenAt !== undefined && rival >= number);
   }
 
   private get nextID(): string {
@@ -466,13 +504,18 @@ export class Sync {
     this.sent = undefined;
   }
 
-  private takeOthers(merge: Merge, patches: Patch[], collide: Collision, byOthers?: (change: Change) => boolean): void {
+  /** Takes in someone else's edit, which comes after so many `edits` of its event. */
+  private takeOthers(merge: Merge, patches: Patch[], edits: number, collide: Collision, byOthers?: (change: Change) => boolean): void {
     const { layer } = this;
     const changes = this.toChanges(patches);
     const found = layer.isEmpty ? [] : findOverlaps(layer.text, layer.changes(), changes, collide, byOthers);
     const unplaced = lostTo(changes, layer);
     if (unplaced.length > 0) this.setAside = [...this.setAside, ...unplaced];
-    for (const change of changes.toReversed()) this.extend(merge, layer.receive(change, this.nextID));
+    for (const change of changes.toReversed()) {
+      const isNear = this.aim?.minds({ from: layer.toView(change.from), to: layer.toView(change.to) });
+      const taken = isNear ? takenFrom(layer, change, shared, { version: this.version, edits }) : undefined;
+      this.extend(merge, layer.receive(change, this.nextID), false, taken);
+    }
     for (const overlap of found) {
       merge.overlaps.push({ ...overlap, from: layer.toView(overlap.from), to: layer.toViewAfterOwn(overlap.to) });
     }
@@ -492,11 +535,12 @@ export class Sync {
   }
 
   /** Adds changes to the view, which also move what is held and the overlaps found so far. */
-  private extend(merge: Merge, changes: readonly Change[], areOwn = false): void {
+  private extend(merge: Merge, changes: readonly Change[], areOwn: boolean, taken?: Taken[]): void {
     for (const held of this.held) moveHeld(held, changes);
     for (const change of changes) {
       merge.changes.push(change);
       this.choice?.move(change, areOwn);
+      this.aim?.hear(change, { taken: taken?.splice(0, change.to - change.from), base: taken && this.version, isMove: areOwn });
       merge.overlaps = merge.overlaps.map((overlap) => ({ ...overlap, ...takingIn(overlap, change) }));
     }
   }
@@ -505,6 +549,7 @@ export class Sync {
     this.version = event.version;
     this.trail.add(event);
     this.choice?.reach(event);
+    this.claim();
   }
 
   /** Words a refused edit afresh, on the present version. It still deletes and inserts the same characters. */

@@ -6,7 +6,7 @@ import { joinRanges, movePosition, moveRange, overlaps, type Range, type Side, t
 import { reach } from "./typing";
 
 /** Longer than a person takes to stop a finger that is on its way down. */
-const reactionMs = 600;
+export const reactionMs = 600;
 /** Every change moves every arrival. */
 const mostArrivals = 5000;
 

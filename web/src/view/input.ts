@@ -8,9 +8,9 @@ import type { EditorProps, EditorView } from "prosemirror-view";
 import { tell } from "../pages/frame";
 import { overlayAt } from "./overlay";
 import { Places } from "./places";
-import type { Range, Side } from "./positions";
+import type { Range } from "./positions";
 import type { Intent, TextView } from "./text-view";
-import { deletedRange, lineEndAt } from "./typing";
+import { lineEndAt } from "./typing";
 
 /** Key names, as ProseMirror writes them, and what each does. Returning false leaves the key to the next. */
 export type Keys = Record<string, () => unknown>;
@@ -22,23 +22,18 @@ export function keyHandler(keys: Keys): (view: EditorView, event: KeyboardEvent)
 /** From the last cell, Tab leaves the text. */
 export const tableKeys = keydownHandler({ Tab: goToNextCell(1), "Shift-Tab": goToNextCell(-1) });
 
-function erase(view: TextView, side: Side, unit: "character" | "word"): void {
-  const { from, to } = view.selection;
-  view.replace(from < to ? view.selectedWithEnd : [deletedRange(view.text, from, side, unit)], "", "delete");
-}
-
 const breakLine = (view: TextView) => void view.replaceSelection(lineEndAt(view.text, view.selection.from));
 
 export const standardKeys = (view: TextView): Keys => ({
   Enter: () => breakLine(view),
   "Shift-Enter": () => breakLine(view),
-  Backspace: () => erase(view, -1, "character"),
-  "Shift-Backspace": () => erase(view, -1, "character"),
-  Delete: () => erase(view, 1, "character"),
-  "Ctrl-Backspace": () => erase(view, -1, "word"),
-  "Alt-Backspace": () => erase(view, -1, "word"),
-  "Ctrl-Delete": () => erase(view, 1, "word"),
-  "Alt-Delete": () => erase(view, 1, "word"),
+  Backspace: () => view.erase(-1, "character"),
+  "Shift-Backspace": () => view.erase(-1, "character"),
+  Delete: () => view.erase(1, "character"),
+  "Ctrl-Backspace": () => view.erase(-1, "word"),
+  "Alt-Backspace": () => view.erase(-1, "word"),
+  "Ctrl-Delete": () => view.erase(1, "word"),
+  "Alt-Delete": () => view.erase(1, "word"),
   "Mod-a": () => view.select(0, view.text.length),
   "Mod-z": () => view.undo(),
   "Mod-y": () => view.redo(),
@@ -68,7 +63,7 @@ function beforeInput(view: TextView, drawn: EditorView, event: InputEvent): void
   if (type === "historyUndo") view.undo();
   else if (type === "historyRedo") view.redo();
   else if (type === "insertParagraph" || type === "insertLineBreak") breakLine(view);
-  else if (type === "deleteContentBackward" && ranges[0].from === ranges[0].to) erase(view, -1, "character");
+  else if (type === "deleteContentBackward" && ranges[0].from === ranges[0].to) view.erase(-1, "character");
   else if (type.startsWith("delete")) view.replace(ranges, "", "delete");
   else if (type.startsWith("insert") && data !== "") view.replace(ranges, data, "type");
 }

@@ -45,6 +45,12 @@ export function moveRange({ from, to }: Range, changes: readonly Change[]): Rang
   return { from, to };
 }
 
+/** A selection never grows to take in what replaces its words. If they all go it ends before that, since its author may be typing on behind. */
+export function moveSelected(selected: Range, changes: readonly Change[]): Range {
+  const [moved, start] = [moveRange(selected, changes), movePosition(selected.from, changes, -1)];
+  return moved.from < moved.to ? moved : { from: start, to: start };
+}
+
 /** The range takes in what is inserted at its ends too, and all that replaces any of it. */
 export function takingIn({ from, to }: Range, change: Change): Range {
   if (change.from > to) return { from, to };

@@ -5,6 +5,7 @@ import type { SliceParagraph } from "../client";
 import { h } from "../pages/dom";
 import { tell } from "../pages/frame";
 import type { Clip } from "../structure/clip";
+import type { Aim } from "../sync/aim";
 import { type Change, growth, snap } from "../sync/change";
 import { Arrivals } from "./arrivals";
 import { Canvas, flatRanges, type Selection, toFlatSelection } from "./canvas";
@@ -13,13 +14,14 @@ import { Drag } from "./drag";
 import { FlatText, type Line } from "./flat-text";
 import { type Action, History, type Move, type Travel } from "./history";
 import { inputHandlers, keyHandler, type Keys, standardKeys, tableKeys } from "./input";
+import { Keyboard, type Outcome, type Pressed } from "./keyboard";
 import { isBeforeOverlay, isDrawn, type Overlay, overlayAt, refusalAcross } from "./overlay";
 import { keysPastWidgets } from "./past-widgets";
 import { Places } from "./places";
-import { joinRanges, movePosition, moveRange, type Range, takingIn } from "./positions";
+import { joinRanges, movePosition, moveSelected, type Range, type Side, takingIn } from "./positions";
 import { type Attributes, contentEnd } from "./schema";
 import { type Alignment, Scroller } from "./scroller";
-import { changeAt, wholePoints } from "./typing";
+import { changeAt, deletedRange, type Unit, wholePoints } from "./typing";
 import { aroundCursor, TextWindow, toLines } from "./window";
 
 /** How the flat text looks, and what its structure allows. */
@@ -103,6 +105,7 @@ export class TextView {
   /** The same for such words that the mouse has been dragged over. It counts if the drag selects nothing else. */
   private draggedOver?: Overlay;
   private arrivals = new Arrivals();
+  private keyboard: Keyboard;
   private lastKey?: { kind?: Kind; cursor: number; time: number };
   /** What the browser is about to insert by itself. */
   private expected?: Change;
@@ -111,14 +114,16 @@ export class TextView {
   /** The state before an input method began, while what it composes is held back for `intercept`. */
   private beforeComposition?: EditorState;
 
-  /** `typed` gets the person's sorted changes. If it throws, so does whatever made them. */
+  /** `typed` gets the person's sorted changes, or none for a key whose character has gone. If it throws, so does whatever made them. */
   constructor(
     text: string,
     readonly editable: boolean,
     public layout: Layout,
+    private aim: Aim,
     private typed: (changes: Change[]) => void,
   ) {
     this.text = new FlatText(text);
+    this.keyboard = new Keyboard(this.text, this.arrivals, this.aim);
     this.history = new History(this.text);
     const attributes = { role: "textbox", "aria-multiline": "true", "aria-label": "Document", tabindex: "0", spellcheck: "true" };
     this.canvas = new Canvas(this.dom, this.decorations, {
@@ -132,7 +137,7 @@ export class TextView {
         mousedown: (_, event) => {
           this.drag.press(event.shiftKey ? this.selected.anchor : undefined);
           this.clicks = event.detail;
-          this.aim(event.shiftKey ? this.refusal : overlayAt(event));
+          this.pointInto(event.shiftKey ? this.refusal : overlayAt(event));
           this.draggedOver = undefined;
           this.isTripleClicked ||= this.clicks >= 3; // Two clicks may have selected all of it already.
         },
@@ -140,7 +145,7 @@ export class TextView {
         mouseup: (view, event) => {
           this.readSelection();
           this.standBefore(isBeforeOverlay(view, event));
-          if (this.draggedOver && this.selected.anchor === this.selected.head) this.aim(this.draggedOver);
+          if (this.draggedOver && this.selected.anchor === this.selected.head) this.pointInto(this.draggedOver);
         },
         compositionstart: () => this.startComposition(),
         compositionend: () => void setTimeout(() => this.endComposition(), afterCompositionMs),
@@ -224,7 +229,7 @@ export class TextView {
   select(anchor: number, head = anchor, scroll?: Alignment): void {
     this.selected = { anchor, head };
     this.isTripleClicked = false;
-    this.aim(undefined);
+    this.pointInto(undefined);
     if (anchor === head) this.arrivals.reselect();
     else this.arrivals.clear();
     if (scroll) this.scrollTo(this.selected.head, scroll);
@@ -257,26 +262,25 @@ export class TextView {
   /** Deletes what the person chose of sorted ranges, and puts `insert` in the place of the first, or one of several in each. */
   replace(ranges: Range[], insert: string | string[], kind?: Kind, intent?: Intent): boolean {
     if (this.refuses() || this.reachesAcross(ranges[0])) return false;
-    const chosen = ranges.map(this.chooser(ranges));
-    const inserts = Array.isArray(insert) ? insert : [insert];
-    const at = this.arrivals.insertionPoint ?? Infinity;
-    if (!this.selected.cells && ranges[0].from === this.selection.from && at < ranges[0].from) chosen[0].unshift({ from: at, to: at });
-    const changes = chosen.flatMap((parts, i) => parts.map(({ from, to }, j) => ({ from, to, insert: (j === 0 && inserts[i]) || "" })));
-    if (lengthOf(chosen.flat()) < lengthOf(ranges)) {
-      tell("Someone else has just changed the text there. Their words were kept.");
-      this.scrollTo(this.selected.head, "nearest");
-    }
-    return this.type(changes, kind, intent);
+    return this.make(this.keyboard.replace(ranges, [insert].flat(), this.pressed), kind, intent);
+  }
+
+  /** Backspace (-1) or Delete (1). */
+  erase(side: Side, unit: Unit): void {
+    const { from, to } = this.selection;
+    if (from < to) return void this.replace(this.selectedWithEnd, "", "delete");
+    if (this.refuses() || this.reachesAcross(deletedRange(this.text, from, side, unit))) return;
+    this.make(this.keyboard.erase(side, unit, this.pressed), "delete");
   }
 
   /** What deleting the selection would take: for each of `selectedWithEnd`, the parts that the person chose. */
   chosenRanges(): Range[][] {
-    return this.selectedWithEnd.map(this.chooser(this.selectedWithEnd));
+    return this.keyboard.chosen(this.selectedWithEnd, this.pressed);
   }
 
   /** Whether others have written in a range too lately for the person to have read it. */
   hasUnseen(range: Range): boolean {
-    return lengthOf(this.arrivals.chosen(range)) < lengthOf([range]);
+    return this.keyboard.hasUnseen(range);
   }
 
   replaceSelection(insert: string, intent?: Intent): boolean {
@@ -340,7 +344,7 @@ export class TextView {
   leaveToBrowser(change: Change): boolean {
     const { from, to } = this.selection;
     const atCursor = from === to && change.from === from && change.to === to && !this.selected.cells;
-    this.expected = atCursor && !this.intercept && !this.refusal && /^\P{Cc}+$/u.test(change.insert) ? change : undefined;
+    this.expected = atCursor && this.isDirect && this.insertionPoint === from && /^\P{Cc}+$/u.test(change.insert) ? change : undefined;
     return !!this.expected;
   }
 
@@ -351,7 +355,7 @@ export class TextView {
     return isHeld;
   }
 
-  private aim(refusal: Overlay | undefined): void {
+  private pointInto(refusal: Overlay | undefined): void {
     this.refusal = refusal;
     this.dom.classList.toggle("without-cursor", !!refusal);
   }
@@ -360,6 +364,40 @@ export class TextView {
     const [was, now] = [this.decorations.cursorBefore, isBefore ? this.selected.head : undefined];
     this.decorations.cursorBefore = now;
     if (was !== now) this.draw();
+  }
+
+  /** Whether the next key changes the text, and does not suggest a change. */
+  private get isDirect(): boolean {
+    return this.editable && !this.intercept && !this.refusal;
+  }
+
+  /** Where words go that are typed at the cursor. */
+  private get insertionPoint(): number {
+    return (this.isDirect ? this.aim.insertionPoint(this.selection) : undefined) ?? this.selected.head;
+  }
+
+  private get pressed(): Pressed {
+    const { selection, isDirect, scroller } = this;
+    return {
+      selection,
+      isDirect,
+      // Measuring is costly, and only a key that deletes asks.
+      get isInSight() {
+        return scroller.topOnScreen(selection.head) !== undefined;
+      },
+    };
+  }
+
+  private make({ changes, hasSpared, cursor }: Outcome, kind?: Kind, intent?: Intent): boolean {
+    if (cursor !== undefined) {
+      this.selected = { anchor: cursor, head: cursor };
+      this.typed([]);
+    }
+    if (hasSpared) {
+      tell("Someone else has just changed the text there. Their words were kept.");
+      this.scrollTo(this.selected.head, "nearest");
+    }
+    return this.type(changes, kind, intent);
   }
 
   private reachesAcross(range: Range): boolean {
@@ -373,16 +411,6 @@ export class TextView {
     return !!refusal;
   }
 
-  /** Notes that some ranges are about to be deleted, and gives the way to cut each down to what the person chose. */
-  private chooser(ranges: Range[]): (range: Range) => Range[] {
-    const { arrivals } = this;
-    const { from, to, head, cells } = this.selection;
-    if (lengthOf(ranges) === 0) return (range) => [range];
-    arrivals.noteDeleting(this.scroller.topOnScreen(head) !== undefined);
-    if (from < to || cells) return (range) => arrivals.chosen(range);
-    return (range) => (arrivals.allows(range, head) ? [range] : []);
-  }
-
   /** All that the selection could take in. Selected cells also take what is put at their ends. */
   private selectedSpan(): Range {
     const ranges = this.selectedRanges;
@@ -394,7 +422,7 @@ export class TextView {
     this.finishComposition();
     this.readSelection();
     if (this.refusal && /^(Arrow|Home|End|Page|Tab|Escape)/.test(event.key)) {
-      this.aim(undefined);
+      this.pointInto(undefined);
       view.focus(); // The browser's own selection may be within those words, where no key moves it.
     }
     this.pastesPlainly = event.key.toLowerCase() === "v" && event.shiftKey && (event.ctrlKey || event.metaKey);
@@ -453,7 +481,9 @@ export class TextView {
     if (!isCursor()) this.replace(this.selectedRanges, "", "type");
     const { refusal } = this;
     if (!isCursor()) this.select(this.selection.from);
-    this.aim(refusal);
+    this.pointInto(refusal);
+    const at = this.insertionPoint;
+    if (at !== this.selected.head) this.select(at);
     this.composed = this.selection;
   }
 
@@ -495,7 +525,7 @@ export class TextView {
     this.apply(changes.toReversed(), true);
     const cursor = changes[0].to + growth(changes[0]);
     this.selected = { anchor: cursor, head: cursor };
-    this.aim(undefined);
+    this.pointInto(undefined);
     this.typed(changes);
     finish?.();
     this.announceSelection();
@@ -563,20 +593,15 @@ export class TextView {
     this.selected = toFlatSelection(this.canvas.view.state);
     if (!this.refusal || isDrawn(this.canvas.view, this.refusal)) return;
     // Those words have been decided. The cursor is not where the person pressed, so their next key must not land there.
-    this.aim(undefined);
+    this.pointInto(undefined);
     this.canvas.view.dom.blur();
   }
 }
 
-const lengthOf = (ranges: Range[]) => ranges.reduce((length, { from, to }) => length + to - from, 0);
-
-/** A selection never grows to take in what replaces its words. If they all go it ends before that, since its author may be typing on behind. */
 function moveSelection(selection: Selection, changes: readonly Change[]): Selection {
   const { anchor, head, cells } = selection;
   if (anchor === head || cells) return { anchor: movePosition(anchor, changes, -1), head: movePosition(head, changes, -1), cells };
-  const { from, to } = moveRange({ from: Math.min(anchor, head), to: Math.max(anchor, head) }, changes);
-  const start = movePosition(Math.min(anchor, head), changes, -1);
-  if (from === to) return { anchor: start, head: start };
+  const { from, to } = moveSelected({ from: Math.min(anchor, head), to: Math.max(anchor, head) }, changes);
   return anchor < head ? { anchor: from, head: to } : { anchor: to, head: from };
 }
 

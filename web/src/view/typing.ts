@@ -4,6 +4,9 @@ import { type Change, splitsPair } from "../sync/change";
 import type { FlatText } from "./flat-text";
 import type { Range, Side } from "./positions";
 
+export type Unit = "character" | "word";
+export type Sliced = Pick<FlatText, "slice">;
+
 const graphemes = new Intl.Segmenter();
 const words = new Intl.Segmenter(undefined, { granularity: "word" });
 /** No character or word that a key deletes is longer. */
@@ -40,7 +43,7 @@ export function lineEndAt(text: FlatText, position: number): string {
 }
 
 /** What Backspace (-1) or Delete (1) takes at a cursor. A CR LF is one character. */
-export function deletedRange(text: FlatText, cursor: number, side: Side, unit: "character" | "word"): Range {
+export function deletedRange(text: Sliced, cursor: number, side: Side, unit: Unit): Range {
   const near = side < 0 ? text.slice(cursor - reach, cursor) : text.slice(cursor, cursor + reach);
   const segments = [...(unit === "word" ? words : graphemes).segment(near)].map(({ segment }) => segment);
   const [first = "", second = ""] = side < 0 ? segments.reverse() : segments;

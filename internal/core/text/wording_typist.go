@@ -1,0 +1,32 @@
+package text
+
+import (
+	"slices"
+	"strings"
+)
+
+// A typist is a writer whose edits are one person's keys, in order. When that person has not read another's change, the editor
+// sends what they replace on the version before it. That version can lack the person's own latest keys, and none may exist
+// that has those and lacks the other's. So the bases cannot say that these edits are one side, and their IDs do.
+
+// typistMark begins the part of an ID that names a typist, as in "ada/keys-7f3k/9d2x:12". A page that takes up the draft of
+// an earlier one changes only the last part.
+const typistMark = "/keys-"
+
+// typists has an entry for each rival of a conflict, which is empty unless it is a typist's.
+type typists map[ConflictID]string
+
+func typistsOf(rivals []rival) typists {
+	names := typists{}
+	for _, r := range rivals {
+		_, rest, _ := strings.Cut(r.excerpt().editID, typistMark)
+		names[r.edit()], _, _ = strings.Cut(rest, "/")
+	}
+	return names
+}
+
+// join reports whether a side is a typist's, and one of its author's edits may be too. Only a rival's ID is kept.
+func (t typists) join(s side, a *actor) bool {
+	name, isRival := t[a.edit]
+	return slices.ContainsFunc(s, func(b *actor) bool { return t[b.edit] != "" && (!isRival || t[b.edit] == name) })
+}
