@@ -2,7 +2,6 @@
 
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
-import { knownBug } from "../test/known";
 import { Doc, type Lawyer, move } from "./pair";
 import { eventually } from "./person";
 
@@ -184,25 +183,22 @@ test("a note in a request that the cluster refuses is listed", async (t) => {
   await ada.reads(".set-aside dd:last-child", "From the invoice.");
 });
 
-test(
-  "the conflict has her wording, though only her first Backspace was on its way when he retyped the number",
-  knownBug("typing-5", /she never wrote that/, async (t) => {
-    const doc = await Doc.of(text, bold);
-    const ada = await doc.openFor(t, "Ada");
-    await typing("pays the ", "", "full ")(ada);
-    await ada.saved();
-    let release = () => {};
-    const released = new Promise<void>((resolve) => (release = resolve));
-    await ada.page.route(/\/(edits|structure)$/, (route) => released.then(() => route.continue()));
-    await ada.select("due in 30");
-    await Promise.all([ada.page.waitForRequest(/\/(edits|structure)$/), ada.press("Backspace")]);
-    await ada.press("Backspace", "6", "0");
-    await doc.post("edits", { patches: [{ at: (await doc.text()).indexOf("30"), delete: 2, insert: "45" }] });
-    release();
-    await ada.sees("45");
-    await ada.saved();
-    const wordings = await doc.wordings();
-    assert.equal(wordings.length, 1);
-    assert.deepEqual(wordings, [["Ada: 60", "Cy: 45"]], `she never wrote that: ${wordings}`);
-  }),
-);
+test("the conflict has her wording, though only her first Backspace was on its way when he retyped the number", async (t) => {
+  const doc = await Doc.of(text, bold);
+  const ada = await doc.openFor(t, "Ada");
+  await typing("pays the ", "", "full ")(ada);
+  await ada.saved();
+  let release = () => {};
+  const released = new Promise<void>((resolve) => (release = resolve));
+  await ada.page.route(/\/(edits|structure)$/, (route) => released.then(() => route.continue()));
+  await ada.select("due in 30");
+  await Promise.all([ada.page.waitForRequest(/\/(edits|structure)$/), ada.press("Backspace")]);
+  await ada.press("Backspace", "6", "0");
+  await doc.post("edits", { patches: [{ at: (await doc.text()).indexOf("30"), delete: 2, insert: "45" }] });
+  release();
+  await ada.sees("45");
+  await ada.saved();
+  const wordings = await doc.wordings();
+  assert.equal(wordings.length, 1);
+  assert.deepEqual(wordings, [["Ada: 60", "Cy: 45"]], `she never wrote that: ${wordings}`);
+});

@@ -7,7 +7,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import type { Edit } from "../src/client/protocol";
+import { type Edit, typistMark } from "../src/client/protocol";
 import { applyAll, type Change } from "../src/sync/change";
 import { type Draft, type Merge, Sync } from "../src/sync/sync";
 import { movePosition } from "../src/view/positions";
@@ -39,6 +39,8 @@ class World {
     /** Whether streams are often slow to catch up, which holds new edits back. */
     readonly gated: boolean,
     private tally: Record<string, number>,
+    /** What follows the name of each writer. */
+    readonly writerSuffix: string,
   ) {
     this.random = new Random(seed);
     this.long = seed % 4 === 0;
@@ -234,7 +236,7 @@ class Person {
 
   private open(): Sync {
     const { writers, cluster } = this.world;
-    const writer = `w${writers.size}`;
+    const writer = `w${writers.size}${this.world.writerSuffix}`;
     writers.set(writer, this);
     return this.world.editor((spell) => new Sync(writer, spell(cluster.read())));
   }
@@ -310,13 +312,13 @@ function checkConflicts(world: World, kept: Set<string>): void {
   }
 }
 
-function runSeeds(faults: boolean, gated = false, abrupt = false, selecting = false): Record<string, number> {
+function runSeeds(faults: boolean, gated = false, abrupt = false, selecting = false, writerSuffix = ""): Record<string, number> {
   const tally = {};
   const first = Number(process.env.SEED ?? 1);
   const count = process.env.SEED ? 1 : Number(process.env.SEEDS ?? (selecting ? 500 : 1500));
   for (let seed = first; seed < first + count; seed++) {
     try {
-      run(new World(seed, faults, gated, tally), abrupt, selecting);
+      run(new World(seed, faults, gated, tally, writerSuffix), abrupt, selecting);
     } catch (error) {
       throw new Error(`seed ${seed}: ${error}`, { cause: error });
     }
@@ -354,4 +356,8 @@ test("the same when versions are forgotten as soon as they are refused as a base
 test("the same when people type over selections that others have changed", () => {
   const { rivals } = runSeeds(true, false, false, true);
   assert.ok(process.env.SEED || rivals > 0);
+});
+
+test("the same for typists, who send a rival even beside an edit that is one", () => {
+  for (const faults of [false, true]) runSeeds(faults, false, false, faults, typistMark);
 });

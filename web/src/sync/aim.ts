@@ -4,7 +4,7 @@ import { reactionMs } from "../view/arrivals";
 import { moveSelected, type Range, type Side, touches } from "../view/positions";
 import { reach, type Sliced, type Unit } from "../view/typing";
 import { type Change, growth } from "./change";
-import { type Claim, type Erasure, mostCells, Run, type Taken, type Unread } from "./run";
+import { type Claim, type Erasure, type Key, mostCells, Run, type Taken, type Unread } from "./run";
 
 /** Someone who has put the cursor at some words takes this long to see that they have changed, read the new ones and think again. */
 const readingMs = 2000;
@@ -32,6 +32,8 @@ export class Aim {
   private steps: Step[] = [];
   private count = 0;
   private run?: Run;
+  /** The insertion point that the view was last given. To put the cursor there is no move of the person's. */
+  private offered?: number;
   private lastKey = { time: -Infinity, wasSpared: false };
 
   /** `view` must have all that this has been told of, and no more. */
@@ -42,6 +44,7 @@ export class Aim {
 
   select(range: Range): void {
     if (range.from === this.selection.from && range.to === this.selection.to) return;
+    if (range.from === this.offered && range.to === this.offered) return void (this.selection = range);
     this.place(range);
     if (!this.isRunning || !this.run!.touches(range)) return void (this.run = undefined);
     this.run!.select(range, this.placed.first, this.placed.last);
@@ -58,6 +61,7 @@ export class Aim {
     const step = this.log({ change, taken, base, isMove });
     if (this.run) follow(this.run, step, base === undefined ? undefined : { base, order: step.order, isUnnoticed: true });
     this.selection = moveSelected(this.selection, [change]);
+    this.offered = undefined;
   }
 
   /** Backspace (-1) or Delete (1) at the cursor. It gives nothing if the key can simply act on the view. */
@@ -74,9 +78,8 @@ export class Aim {
   /** Where words go that are typed over a selection, if an unread change is there. */
   insertionPoint(selection: Range): number | undefined {
     this.select(selection);
-    const point = this.current()?.insertionPoint;
-    if (point !== undefined) this.selection = { from: point, to: selection.from < selection.to ? selection.to : point };
-    return point;
+    this.offered = this.current()?.insertionPoint;
+    return this.offered;
   }
 
   /** Whether a selection has none of what the person meant to select, since that had just gone. */
@@ -85,11 +88,11 @@ export class Aim {
     return !!this.current()?.hasMissed;
   }
 
-  /** Takes in the person's sorted changes, and what they take. */
-  type(changes: readonly Change[], taken: readonly Taken[] | undefined): void {
-    if (changes.length === 0) return;
-    const isKey = !!taken && touches({ from: changes[0].from, to: changes.at(-1)!.to }, this.selection);
-    if (!isKey || !this.current()?.type(changes, taken)) this.forget();
+  /** Takes in the person's sorted changes. `describe` is asked only if they are at the selection, and short. */
+  type(changes: readonly Change[], describe: () => Key): void {
+    const span = { from: changes[0].from, to: changes.at(-1)!.to };
+    const isKey = span.to - span.from <= mostCells && (touches(span, this.selection) || span.from === this.offered);
+    if (!isKey || !this.current()?.type(describe())) this.forget();
     for (const change of changes.toReversed()) this.log({ change, taken: [] });
     const cursor = changes[0].to + growth(changes[0]);
     this.place({ from: cursor, to: cursor });
@@ -110,6 +113,7 @@ export class Aim {
 
   private place({ from, to }: Range): void {
     this.selection = { from, to };
+    this.offered = undefined;
     const [first, last] = from < to ? [this.view.slice(from, from + 1), this.view.slice(to - 1, to)] : ["", ""];
     this.placed = { order: this.count, first, last };
   }

@@ -2,11 +2,11 @@
 
 import type { Edit } from "../client/protocol";
 import { type Range } from "../view/positions";
-import { splitsPair } from "./change";
+import { type Change, splitsPair } from "./change";
 import type { Layer } from "./layer";
 import { rivalAt } from "./meeting";
-import type { Measure } from "./pieces";
-import type { Claim, Taken } from "./run";
+import { type Measure, visible } from "./pieces";
+import type { Claim, Key, Taken } from "./run";
 import type { Origin, Trail } from "./trail";
 
 /** The units that the view shows of a range, which counts in the view or in the shared text. The layer is `at` that point of the stream. */
@@ -27,12 +27,20 @@ export function takenFrom(layer: Layer, range: Range, measure: Measure, at: Omit
   return taken;
 }
 
+/** Describes the person's sorted changes, before the layer has them. */
+export function keyOf(changes: readonly Change[], layer: Layer, version: string): Key {
+  const takenOf = (range: Range) => takenFrom(layer, range, visible, { version, edits: 0 });
+  const [{ from }] = changes;
+  // Two units hold a whole code point.
+  return { changes, taken: changes.flatMap(takenOf), neighbour: takenOf({ from: from - 2, to: from }).at(-1)?.origin };
+}
+
 /** The rival that makes a claim, and the offset in its base for any words that it has to carry. */
 export function rivalFor({ base, struck, beside }: Claim, trail: Trail): { rival?: Omit<Edit, "id">; seenAt?: number } {
   const offsets = struck.flatMap((origin) => trail.offsetAt(base, origin) ?? []);
   const places = offsets.map((from) => ({ from, to: from + 1 }));
   const neighbour = beside && trail.offsetAt(base, beside.origin);
-  const seenAt = neighbour === undefined ? undefined : neighbour + Number(beside!.side > 0);
-  if (seenAt !== undefined) places.push({ from: seenAt, to: seenAt });
-  return { rival: rivalAt(base, places, true), seenAt };
+  const at = neighbour === undefined ? undefined : neighbour + Number(beside!.side > 0);
+  if (at !== undefined) places.push({ from: at, to: at });
+  return { rival: rivalAt(base, places, true), seenAt: beside?.carries ? at : undefined };
 }

@@ -105,9 +105,9 @@ export class Meeting {
         const untold = run.filter(isUntold);
         // A second rival beside the edit on its way would be a side of its own, unless both are a typist's.
         const isNews = hasMetSent ? this.isTypist && untold.some(isRemoved) : touched.some(isTyped) && !touched.some(isTold);
-        const uncarried = (one: Placed) => isTyped(one) && !(isTold(one) && one.piece.seenAt !== undefined);
-        if (this.isTypist && losesItsPlace(run, change) && run.some((one) => !isRemoved(one) && uncarried(one)))
-          this.add(change, run, run.filter(isTyped));
+        const words = run.filter((one) => isTyped(one) && !isRemoved(one));
+        const areLoose = words.length > 0 && !words.some((one) => isTold(one) && one.piece.seenAt !== undefined);
+        if (this.isTypist && areLoose && losesItsPlace(run, change)) this.add(change, run, run.filter(isTyped));
         else if (isNews) this.add(change, run, untold);
       }
     }
@@ -122,15 +122,17 @@ export class Meeting {
     const { text } = this.layer;
     this.retypes ||= typed.some(({ piece }) => piece.added);
     for (const { piece } of typed) piece.rival = this.number;
-    // The base lacks the edit on its way, so the rival repeats what that deletes here.
-    const all = joinRanges(run.filter((one) => typed.includes(one) || (one.piece.removed === "sent" && !one.piece.added)));
+    // The base lacks the edit on its way, so a typist's rival repeats what that deletes here.
+    const told = run.filter((one) => typed.includes(one) || (this.isTypist && one.piece.removed === "sent" && !one.piece.added));
+    const all = joinRanges(told);
     const deleted = all.filter(({ from, to }) => from < to);
     let places = deleted.some((range) => touches(range, other)) ? deleted : all;
     places = places.map(({ from, to }) => ({ from: text.toPoints(from), to: text.toPoints(to) }));
     for (const patches of this.since.toReversed()) places = places.flatMap((place) => before(place, patches));
     this.places.push(...places);
     // Beside words of the person's that the base lacks, the cluster might put these on the wrong side.
-    const isAlone = !run.some((one) => one.piece.added && !typed.includes(one)) && all.every((range) => this.offsetInBase(range) !== undefined);
+    const isAlone =
+      run.every((one) => told.includes(one) || (this.isTypist && isRemoved(one))) && all.every((range) => this.offsetInBase(range) !== undefined);
     for (const placed of typed) placed.piece.seenAt = isAlone ? this.offsetInBase(placed) : undefined;
   }
 

@@ -12,6 +12,15 @@ export interface Taken {
   origin?: Origin;
 }
 
+/** What the person does to the view. */
+export interface Key {
+  /** Sorted. */
+  changes: readonly Change[];
+  taken: readonly Taken[];
+  /** The character just before them. */
+  neighbour?: Origin;
+}
+
 /** A change to the view by someone else, which the person has had no time to read. */
 export interface Unread {
   /** The version before it. */
@@ -37,8 +46,8 @@ interface Cell extends Partial<Taken> {
 export interface Claim {
   base: string;
   struck: Origin[];
-  /** The character beside which this key's words go, if the newest version has no such place. */
-  beside?: { origin: Origin; side: Side };
+  /** The character beside which this key's words go. The claim `carries` them if the newest version has no such place. */
+  beside?: { origin: Origin; side: Side; carries: boolean };
 }
 
 /** What is left for the view to do for Backspace or Delete. */
@@ -80,6 +89,8 @@ export class Run {
   private heard = -1;
   private isDue = false;
   private hasClaimed = false;
+  /** A key was kept from others' words, so the person means to replace something there. */
+  private hasSpared = false;
   private beside?: Claim["beside"];
   /** Others' characters that the view has taken out, to put them where the cluster has them. */
   private moving: Cell[] = [];
@@ -108,9 +119,7 @@ export class Run {
     // A double click on a word that has just gone selects the spaces that were around it.
     this.hasMissed = to - from === 2 && first + last === "  " && isGhost(this.cells[this.indexAfter(from + 1)]);
     const [low, high] =
-      from === to || this.hasMissed
-        ? this.aroundCursor((from + to) / 2)
-        : [this.edgeOf(from, -1, first), this.edgeOf(to, 1, last)];
+      from === to || this.hasMissed ? this.aroundCursor((from + to) / 2) : [this.edgeOf(from, -1, first), this.edgeOf(to, 1, last)];
     this.cells.splice(high, 0, this.end);
     this.cells.splice(low, 0, this.start);
     this.isSelection = from < to;
@@ -151,8 +160,7 @@ export class Run {
   /** Backspace (-1) or Delete (1) at a cursor. It gives nothing if no unread change is there, so the key can act on the view. */
   erase(cursor: number, side: Side, unit: Unit): Erasure | undefined {
     const aimed = this.aimedAt(side, unit);
-    const place = this.place(aimed.at(-1));
-    if (!place.some(({ unread }) => unread && (unread.order > this.placedAfter || place.some(isGhost)))) return undefined;
+    if (!this.place(aimed.at(-1)).some(({ unread }) => unread)) return undefined;
     const chosen = this.isSelection ? this.strikeSelected() : [];
     this.collapse(side < 0 ? this.end : this.start);
     if (chosen.length > 0) return { deleted: [], cursor };
@@ -162,9 +170,10 @@ export class Run {
     const deleted = joinRanges(shown.map((cell) => this.rangeOf(cell)));
     const span = { from: Math.min(cursor, deleted[0]?.from), to: Math.max(cursor, deleted.at(-1)?.to ?? 0) };
     const crossed = shown.length > 0 ? this.shownIn(span).filter((cell) => !shown.includes(cell)) : [];
-    const isOneWord = unit === "word" && crossed.every((cell) => isTheirs(cell) && isInWord(cell.text));
+    const isOneWord = unit === "word" && crossed.every(isTheirs) && [...crossed, ...shown].every(({ text }) => isInWord(text));
     if (shown.length > 0 && (crossed.length === 0 || isOneWord)) return { deleted, cursor };
     for (const cell of shown) cell.isStruck = !cell.is;
+    this.hasSpared ||= shown.length > 0;
 
     // A key takes only a character that is beside the cursor, so that has to pass the others' words first.
     const [next] = shown.length > 0 ? [] : this.knownFrom(this.end, side);
@@ -177,8 +186,8 @@ export class Run {
     return this.isMet() ? this.positionOf(this.insertionIndex()) : undefined;
   }
 
-  /** Takes in a key: sorted changes, and what they take. It reports whether they fit the text as the run has it. */
-  type(changes: readonly Change[], taken: readonly Taken[]): boolean {
+  /** Takes in a key, and reports whether it fits the text as the run has it. */
+  type({ changes, taken, neighbour }: Key): boolean {
     const span = { from: changes[0].from, to: changes.at(-1)!.to };
     const deleted = this.cover(span) ? changes.flatMap((change) => this.shownIn(change)) : [];
     const [written, ...more] = changes.filter(({ insert }) => insert !== "");
@@ -192,7 +201,7 @@ export class Run {
     this.collapse(this.end);
     if (!written) return true;
 
-    this.noteWords(written.insert);
+    this.noteWords(written.insert, neighbour);
     const lowest = after ? this.cells.indexOf(after) + 1 : 0;
     const highest = this.cells.findIndex((cell, i) => i >= lowest && isShown(cell));
     const index = Math.min(Math.max(this.insertionIndex(), lowest), highest < 0 ? Infinity : highest);
@@ -212,7 +221,8 @@ export class Run {
     // The other may yet go on through the word, and the person's wording must then have all of it as it was.
     const place = isDue ? this.place(this.end, ({ text }) => isInWord(text)) : [];
     const [first] = place.flatMap(({ unread }) => unread ?? []).sort((a, b) => a.order - b.order);
-    if (!first) return undefined;
+    // To delete what one has seen, beside words that others only add, is no rival wording.
+    if (!first || !place.some((cell) => isGhost(cell) || cell.is === "mine")) return undefined;
     this.hasClaimed = true;
     const struck = place.flatMap(({ isStruck, isGone, origin }) => (isStruck && isGone && origin ? [origin] : []));
     return { base: first.base, struck, beside };
@@ -245,25 +255,29 @@ export class Run {
   }
 
   private strikeSelected(): Cell[] {
-    const chosen = this.cells.slice(this.cells.indexOf(this.start), this.cells.indexOf(this.end)).filter(isGhost);
-    for (const cell of chosen) this.strike(cell);
-    return chosen;
+    const selected = this.cells.slice(this.cells.indexOf(this.start), this.cells.indexOf(this.end));
+    this.hasSpared ||= selected.some(isTheirs);
+    for (const cell of selected.filter(isGhost)) this.strike(cell);
+    return selected.filter(isGhost);
   }
 
   /** The first words at a place are a claim too. Later ones follow those. */
-  private noteWords(words: string): void {
+  private noteWords(words: string, neighbour?: Origin): void {
     const [[left], [right]] = [this.knownFrom(this.end, -1), this.knownFrom(this.end, 1)];
     if (!this.isMet() || left?.is === "mine") return;
     const replaces = this.place().some(({ isStruck, isGone }) => isStruck && isGone);
-    const [ghost, side]: [Cell | undefined, Side] = replaces || (left && isGhost(left)) ? [left, 1] : [right, -1];
-    if (ghost?.origin && isGhost(ghost) && right?.is !== "mine" && !words.includes("\n")) this.beside = { origin: ghost.origin, side };
+    const beside = (origin: Origin | undefined, side: Side, carries: boolean) => origin && { origin, side, carries };
+    if (right?.is === "mine" || words.includes("\n")) this.beside = undefined;
+    else if (left && isGhost(left)) this.beside = beside(left.origin, 1, true);
+    else if (!replaces && right && isGhost(right)) this.beside = beside(right.origin, -1, true);
+    else if (!replaces && this.hasSpared) this.beside = beside(neighbour, 1, false);
     this.isDue ||= !!this.beside || (replaces && !this.hasClaimed);
   }
 
   /** Whether the person's words would stand in what they or others are replacing. Words that both only add are no matter. */
   private isMet(): boolean {
     const place = this.place();
-    if (this.isSelection || place.some(({ isStruck }) => isStruck)) return place.some(({ unread }) => unread);
+    if (this.isSelection || this.hasSpared || place.some(({ isStruck }) => isStruck)) return place.some(({ unread }) => unread);
     return place.some(isGhost) && place.some(({ unread }) => unread && unread.order > this.placedAfter);
   }
 

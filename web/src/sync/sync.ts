@@ -7,12 +7,21 @@
 // Only the cluster says which character is which. No two texts are ever compared, because a rival's
 // letters may equal the old ones. Where the cluster cannot say, unsaved changes are set aside for the person.
 
-import { type CatchUp, type CatchUpRequest, type ChangeEvent, type Edit, isCatchUp, isTypist, type Patch, type Snapshot } from "../client/protocol";
+import {
+  type CatchUp,
+  type CatchUpRequest,
+  type ChangeEvent,
+  type Edit,
+  isCatchUp,
+  isTypist,
+  type Patch,
+  type Snapshot,
+} from "../client/protocol";
 import { joinRanges, lastIndex, overlaps, type Range, takingIn, touches } from "../view/positions";
 import type { Aim } from "./aim";
 import type { Change } from "./change";
 import { Choice } from "./choice";
-import { rivalFor, takenFrom } from "./claim";
+import { keyOf, rivalFor, takenFrom } from "./claim";
 import { type Excerpt, restoreLayer, takeExcerpts } from "./excerpt";
 import { type Held, moveHeld } from "./held";
 import { Layer } from "./layer";
@@ -215,8 +224,7 @@ export class Sync {
     const chosen = this.choice?.rivalFor(changes);
     this.queue(chosen);
     this.choice = undefined;
-    const isNear = aim?.minds({ from: changes[0].from, to: changes.at(-1)!.to });
-    aim?.type(changes, isNear ? changes.flatMap((change) => takenFrom(layer, change, visible, { version, edits: 0 })) : undefined);
+    aim?.type(changes, () => keyOf(changes, layer, version));
     layer.type(changes, this.claim() ?? (chosen && { rival: this.rivals.count }));
     for (const held of this.held) moveHeld(held, changes.toReversed());
   }

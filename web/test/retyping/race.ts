@@ -3,8 +3,9 @@
 import type { Conflict } from "../../src/client";
 import type { ChangeEvent, Edit, Snapshot } from "../../src/client/protocol";
 import { reactionMs } from "../../src/view/arrivals";
+import type { Random } from "../model";
 import { Typist } from "./typist";
-import { type Plan, planOf, type Task, type WayName } from "./ways";
+import { type Plan, planOf, type Task, type WayName, ways } from "./ways";
 
 export type Listed = Pick<Conflict, "from" | "to" | "wordings"> & { cut?: boolean };
 
@@ -22,6 +23,8 @@ export interface Venue {
 export interface Entrant extends Task {
   way: WayName;
   startMs: number;
+  /** When they put the selection in place, if not long before. */
+  selectMs?: number;
   /** The time from each key to the next. They are used in turn. */
   keyMs: number[];
 }
@@ -43,7 +46,7 @@ export interface Result {
 
 const names = ["Ada", "Bo"];
 
-export async function runRace({ linkMs, entrants }: Race, venue: Venue, log?: (line: string) => void): Promise<Result> {
+export async function runRace({ linkMs, entrants }: Race, venue: Venue, log: (line: string) => void = () => {}): Promise<Result> {
   let now = -60_000;
   const agenda: { time: number; work: () => void }[] = [];
   const at = (time: number, work: () => void) => agenda.splice(agenda.findLastIndex((one) => one.time <= time) + 1, 0, { time, work });
@@ -51,7 +54,7 @@ export async function runRace({ linkMs, entrants }: Race, venue: Venue, log?: (l
   const pages = names.map((name) => ({ typist: new Typist(name, snapshot, () => now), version: snapshot.version }));
   entrants.forEach((entrant, i) => {
     const [{ typist }, { selected, keys }] = [pages[i], planOf(entrant.way, entrant)];
-    typist.select(...selected);
+    at(entrant.selectMs ?? now, () => typist.select(...selected));
     let time = entrant.startMs;
     for (const [k, key] of keys.entries()) {
       at(time, () => (key(typist), at(Math.max(now, typist.busyUntil), () => typist.hear())));
@@ -60,15 +63,17 @@ export async function runRace({ linkMs, entrants }: Race, venue: Venue, log?: (l
   });
 
   const sent = new Set<Edit>();
-  for (let next; (next = agenda.shift()); ) {
+  for (let next; (next = agenda.shift());) {
     now = next.time;
     next.work();
-    log?.(`${now} ${pages.map(({ typist: { text, selection } }) => `${text.slice(0, selection.to)}|${text.slice(selection.to, Infinity)}`).join("   ")}`);
+    log(
+      `${now} ${pages.map(({ typist: { text, selection } }) => `${text.slice(0, selection.to)}|${text.slice(selection.to, Infinity)}`).join("   ")}`,
+    );
     for (const own of pages) {
       const edit = own.typist.sync.outgoing(true, own.typist.name);
       if (!edit || sent.has(edit)) continue;
       sent.add(edit);
-      log?.(`   ${edit.id} on ${edit.base}: ${JSON.stringify(edit.patches)}`);
+      log(`   ${edit.id} on ${edit.base}: ${JSON.stringify(edit.patches)}`);
       await venue.post(edit);
       for (const page of pages) {
         at(now + (page === own ? venue.echoMs(linkMs) : linkMs), () => {
@@ -82,22 +87,68 @@ export async function runRace({ linkMs, entrants }: Race, venue: Venue, log?: (l
   const { text } = await venue.read();
   for (const { typist } of pages)
     if (typist.text.toString() !== text || !typist.sync.settled) throw new Error(`${typist.name} sees "${typist.text}", and not "${text}"`);
-  const hadSeen = entrants.some(({ way, startMs, keyMs }, i) => way === "double-click" && startMs + keyMs[0] - pages[i].typist.disturbedAt >= reactionMs);
+  const hadSeen = entrants.some(
+    ({ way, startMs, keyMs }, i) => way === "double-click" && startMs + keyMs[0] - pages[i].typist.disturbedAt >= reactionMs,
+  );
   return { text, conflicts: await venue.conflicts(), hadSeen, rivals: [...sent].filter(({ exact }) => exact).length };
 }
 
 const replaced = (text: string, { from, to }: Pick<Plan, "from" | "to">, words: string) => text.slice(0, from) + words + text.slice(to);
 
-/** Says how a result breaks the law, for two people whose changes overlap or touch. */
-export function breachOf({ text: was, entrants }: Race, { text, conflicts }: Result): string | undefined {
+/**
+ * Says how a result breaks the law. Two people who replace the same letters get one conflict, with just the wordings that they meant.
+ * If one replaces only some of the other's letters, the conflict may leave out a part that only one of them changed.
+ */
+export function breachOf({ text: was, entrants }: Race, { text, conflicts, hadSeen }: Result): string | undefined {
   const plans = entrants.map((entrant) => planOf(entrant.way, entrant));
-  const both = { from: Math.min(...plans.map(({ from }) => from)), to: Math.max(...plans.map(({ to }) => to)) };
   const [hers, his] = entrants.map(({ words }) => words);
+  const meant = plans.map((plan, i) => replaced(was, plan, entrants[i].words));
+  const [first, last] = plans.toSorted((a, b) => a.from - b.from);
+  if (first.to < last.from) {
+    const both = replaced(replaced(was, plans[1], his), plans[0], hers);
+    return conflicts.length > 0 ? "a needless conflict" : first === plans[0] && text !== both ? "a wrong text" : undefined;
+  }
+  if (hadSeen) return conflicts.length === 1 || !text.includes(hers) || !text.includes(his) ? undefined : "no conflict";
   if (conflicts.length !== 1) return `${conflicts.length} conflicts`;
+
+  const all = { from: first.from, to: Math.max(first.to, last.to) };
+  const isRestKept = text.startsWith(was.slice(0, all.from)) && text.endsWith(was.slice(all.to));
+  if (!isRestKept || !text.includes(hers) || !text.includes(his)) return "letters are lost or shuffled";
+  if (first.from !== last.from || first.to !== last.to) return undefined;
+
   const [conflict] = conflicts;
   const offered = conflict.wordings.map(({ author, text: wording }) => `${author}: ${replaced(text, conflict, wording)}`).sort();
-  const meant = plans.map((plan, i) => `${names[i]}: ${replaced(was, plan, entrants[i].words)}`);
-  if (offered.join() !== meant.join()) return "wrong wordings";
-  if (conflict.cut) return "cut";
-  return [hers + his, his + hers].some((words) => replaced(was, both, words) === text) ? undefined : "wrong text";
+  if (conflict.cut || offered.join() !== meant.map((sentence, i) => `${names[i]}: ${sentence}`).join()) return "wrong wordings";
+  return [hers + his, his + hers].some((words) => replaced(was, all, words) === text) ? undefined : "a wrong text";
+}
+
+/** Runs a race, and throws with all that happened if it breaks the law. */
+export async function checkRace(race: Race, venue: Venue): Promise<Result> {
+  const story: string[] = [];
+  const result = await runRace(race, venue, (line) => story.push(line));
+  const breach = breachOf(race, result);
+  if (breach) throw new Error([breach, JSON.stringify(race), ...story, JSON.stringify(result)].join("\n"));
+  return result;
+}
+
+const retypings = [
+  ["30", "60", "45"],
+  ["thirty", "SIXTY", "909"],
+  ["thirty days", "1 MONTH", "2_WEEKS"],
+];
+
+export const linkDelays = [40, 80, 120];
+
+/** Both retype the old words of one of some examples, each in a way and at a speed. The second begins `apartMs` after the first. */
+export function raceOf(example: number, pair: [WayName, WayName], apartMs: number, linkMs: number, keyMs: number[][]): Race {
+  const [old, ...words] = retypings[example % retypings.length];
+  const [ada, bo] = pair.map((way, i) => ({ at: "Pay in ".length, old, words: words[i], way, startMs: i * apartMs, keyMs: keyMs[i] }));
+  return { text: `Pay in ${old} of it.`, linkMs, entrants: [ada, bo] };
+}
+
+/** The keys come at uneven times. */
+export function randomRace(random: Random): Race {
+  const pick = <T>(all: T[]) => all[random.below(all.length)];
+  const keyMs = names.map(() => pick([60, 200, 500])).map((slowest) => Array.from({ length: 7 }, () => 20 + random.below(slowest)));
+  return raceOf(random.below(3), [pick(ways), pick(ways)], random.below(1501), pick(linkDelays), keyMs);
 }

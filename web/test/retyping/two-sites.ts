@@ -71,7 +71,11 @@ export class TwoSites implements Venue {
 
   async conflicts(): Promise<Listed[]> {
     const { items } = this;
-    const spans = this.spans.map(({ by, left, right }) => ({ by, from: items.indexOf(left!) + 1, to: right ? items.indexOf(right) : items.length }));
+    const spans = this.spans.map(({ by, left, right }) => ({
+      by,
+      from: items.indexOf(left!) + 1,
+      to: right ? items.indexOf(right) : items.length,
+    }));
     const areRivals = (a: Made, b: Made) => a.author !== b.author && !a.seen.has(b.id) && !b.seen.has(a.id);
     const rivals = spans.filter((a) => spans.some((b) => areRivals(a.by, b.by) && touches(a, b)));
     const offsetOf = (index: number) => items.slice(0, index).filter(({ deleters }) => deleters.length === 0).length;

@@ -66,6 +66,8 @@ export class Typist {
 
   /** Types, pastes or, with no words, cuts. */
   write(words: string): void {
+    // The page first asks whether the browser may insert them by itself.
+    if (words !== "") this.sync.aim!.insertionPoint(this.selection);
     this.make(this.keyboard.replace([this.selection], [words], this.context).changes);
   }
 

@@ -2,7 +2,7 @@
 
 import type { Typist } from "./typist";
 
-/** `old` stands at `at`. The person replaces the part of it from `from` to `to`. */
+/** `old` stands at `at`, and the person writes `words` for it, or for a part of it. */
 export interface Task {
   at: number;
   old: string;
@@ -25,7 +25,8 @@ const letters = (words: string): Key[] => [...words].map((letter) => (typist) =>
 const backspace: Key = (typist) => typist.erase(-1);
 const forward: Key = (typist) => typist.erase(1);
 const left: Key = (typist) => typist.select(typist.selection.from - 1);
-const composing = (words: string): Key[] => [...words].map((_, i) => (typist) => typist.compose(words.slice(0, i + 1), i === words.length - 1));
+const composing = (words: string): Key[] =>
+  [...words].map((_, i) => (typist) => typist.compose(words.slice(0, i + 1), i === words.length - 1));
 const countWords = (old: string) => old.split(" ").length;
 
 type Way = (task: Task & { end: number }) => Pick<Plan, "selected" | "keys"> & Partial<Plan>;

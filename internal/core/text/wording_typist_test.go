@@ -1,0 +1,32 @@
+package text
+
+import (
+	"testing"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// Ann's first Backspace is on its way when Bob's "45" arrives. Her second is sent on the old base, which lacks her first.
+func TestATypistsEditsAreOneSideWhateverTheirBases(t *testing.T) {
+	for _, c := range []struct{ name, first, second, want string }{
+		{"one page", "ann/keys-a/p:1", "ann/keys-a/p:over1", "30 [{ann 60} {bob 45}]"},
+		{"a page and the one that took up its draft", "ann/keys-a/p:1", "ann/keys-a/q:over1", "30 [{ann 60} {bob 45}]"},
+		{"two tabs", "ann/keys-a/p:1", "ann/keys-b/p:over1", "30 [{ann 603} {bob 45} {ann 0}]"},
+		{"a program", "ann/p:1", "ann/p:over1", "30 [{ann 603} {bob 45} {ann 0}]"},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			r := newRivalry("in 30 days")
+			apply := func(id, author string, base mesh.Vector, patch Patch) {
+				seen := r.Version()
+				r.Apply(&Edit{
+					Site: 1, Base: base, Seen: seen, Key: seen.Sum(), ID: id, Author: Author{Name: author}, Patches: []Patch{patch},
+				})
+			}
+			apply(c.first, "ann", firstVersion, Patch{At: 4, Delete: 1})
+			apply("bob:1", "bob", firstVersion, Patch{At: 3, Delete: 2, Insert: "45"})
+			apply(c.second, "ann", firstVersion, Patch{At: 3, Delete: 1})
+			apply("ann:2", "ann", r.Version(), Patch{At: 3, Insert: "60"})
+			r.wantWordings(t, c.want)
+		})
+	}
+}

@@ -1,0 +1,63 @@
+// The law of web/test/retyping.test.ts on real nodes: on its virtual clock, which holds its model to the cluster, and in Chromium.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { pause } from "../src/client/client";
+import { Random } from "../test/model";
+import { checkRace, randomRace } from "../test/retyping/race";
+import { atNode } from "./one-node";
+import { Doc, type Lawyer } from "./pair";
+
+test("a real node lists what two people meant, however they replace the same words", async () => {
+  const first = Number(process.env.SEED ?? 1);
+  const seeds = Array.from({ length: Number(process.env.SEEDS ?? (process.env.SEED ? 1 : 60)) }, (_, i) => first + i);
+  const racer = async () => {
+    for (let seed; (seed = seeds.shift());) {
+      const [race, { client, name }] = [randomRace(new Random(seed)), new Doc()];
+      const venue = await atNode(client, name, race.text);
+      await checkRace(race, venue)
+        .catch((error) => assert.fail(`seed ${seed}: ${error.message}`))
+        .finally(() => venue.close());
+    }
+  };
+  await Promise.all(Array.from({ length: 30 }, racer));
+});
+
+const text = "Payment is due in 30 days.\nThat is all.\n";
+
+interface Way {
+  /** What is before the selection, and what is in it. */
+  selected: [string, string?];
+  keys(digits: string[]): string[];
+}
+
+const ways: Record<string, Way> = {
+  "a selection": { selected: ["due in ", "30"], keys: (digits) => digits },
+  Backspace: { selected: ["due in 30"], keys: (digits) => ["Backspace", "Backspace", ...digits] },
+  Delete: { selected: ["due in "], keys: (digits) => ["Delete", "Delete", ...digits] },
+  "Ctrl-Backspace": { selected: ["due in 30"], keys: (digits) => ["Control+Backspace", ...digits] },
+  "typing first": { selected: ["due in 30"], keys: (digits) => [...digits, "ArrowLeft", "ArrowLeft", "Backspace", "Backspace"] },
+};
+
+async function press(lawyer: Lawyer, keys: string[]): Promise<void> {
+  for (const key of keys) await Promise.all([lawyer.press(key), pause(100)]);
+}
+
+for (const [hers, his, apartMs] of [
+  ["a selection", "Backspace", 200],
+  ["a selection", "Backspace", 700],
+  ["Backspace", "Backspace", 150],
+  ["Backspace", "Delete", 1000],
+  ["Delete", "Ctrl-Backspace", 400],
+  ["a selection", "typing first", 500],
+] as const) {
+  test(`she retypes a number by ${hers}, and he by ${his} ${apartMs} ms later`, async (t) => {
+    const doc = await Doc.of(text, { op: "format", from: 11, to: 25, set: { bold: true } });
+    const [ada, bo] = await doc.openForBoth(t);
+    await Promise.all([ada.select(...ways[hers].selected), bo.select(...ways[his].selected)]);
+    await Promise.all([press(ada, ways[hers].keys(["6", "0"])), pause(apartMs).then(() => press(bo, ways[his].keys(["4", "5"])))]);
+    await Promise.all([ada.saved(), bo.saved()]);
+    assert.deepEqual(await doc.wordings(), [["Ada: 60", "Bo: 45"]]);
+    assert.match((await doc.formatted("bold")).join("|"), /^due in (6045|4560) days$/);
+  });
+}
