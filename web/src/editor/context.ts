@@ -1,6 +1,7 @@
 import type { ChangeEvent, Session } from "../client";
 import { pause } from "../client/client";
 import type { Query } from "../client/link";
+import { isFinal } from "../client/protocol";
 import { h } from "../pages/dom";
 import { tell } from "../pages/frame";
 import type { Range } from "../view/positions";
@@ -77,6 +78,16 @@ export class EditorContext {
     }
     tell("That needs a connection. Try again when everything is saved.");
     return false;
+  }
+
+  /** Does something as the person that undo cannot take back. `what` follows "Your last step was to". */
+  async irreversibly<T>(what: string, work: Promise<T>): Promise<T> {
+    const forget = this.view.noteOtherStep({ what });
+    return work.catch((error) => {
+      // Without an answer, it may yet have been done.
+      if (isFinal(error)) forget();
+      throw error;
+    });
   }
 
   /** Does some work so often, between keystrokes, while the page can be seen. */

@@ -56,7 +56,7 @@ export async function offerToRestore(
   if (differences.length > mostParagraphs) body.append(h("p", {}, `And ${number(differences.length - mostParagraphs)} more.`));
 
   const restore = async () => {
-    await review.restore(base, version).finally(() => dialog.close());
+    await editor.irreversibly("restore a version", review.restore(base, version)).finally(() => dialog.close());
     tell("The text reads as it did then. The history keeps what it replaced.");
     await restored();
   };

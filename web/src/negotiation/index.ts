@@ -149,6 +149,7 @@ export class NegotiationTools {
     tell(`${file.name} answers ${nameOf(turns, turn)}${age}. It has ${describe(received)}.`);
     void this.refresh();
     if (received.suggestions + received.comments === 0) return;
+    this.editor.view.noteOtherStep({ what: "take in their answer" });
     await this.untilViewHasMore(turns);
     await this.review.begin();
   }

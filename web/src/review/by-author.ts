@@ -1,4 +1,5 @@
 import { isFinal, type Review, type Suggestion } from "../client";
+import type { EditorContext } from "../editor/context";
 import { h } from "../pages/dom";
 import { number, plural, sentence } from "../pages/words";
 import { byline, openDialog } from "./parts";
@@ -13,7 +14,7 @@ interface Group {
 }
 
 /** Counts each author's suggestions, and accepts or rejects all of one's. It decides only those that it counted. */
-export async function showByAuthor(review: Review, mayDecide: boolean): Promise<void> {
+export async function showByAuthor(editor: EditorContext, review: Review, mayDecide: boolean): Promise<void> {
   const status = h("span", {}, "Counting…");
   const list = h("ul", { class: "by-author" });
   const closed = new AbortController();
@@ -52,7 +53,7 @@ export async function showByAuthor(review: Review, mayDecide: boolean): Promise<
     };
     list.inert = true;
     dialog.querySelector("button")!.focus();
-    await Promise.all(Array.from({ length: atOnce() }, work));
+    await editor.irreversibly(`${verdict} an author's suggestions`, Promise.all(Array.from({ length: atOnce() }, work)));
     const left = passed > 0 ? `; ${number(passed)} had become outdated or been decided otherwise` : "";
     await count(`${number(done)} ${verdict}ed${left}. `);
   }

@@ -78,6 +78,7 @@ export class Commenting {
   }
 
   reply({ item }: CommentMark, text: string, external: boolean): void {
+    this.editor.view.noteOtherStep({ what: "reply to a comment" });
     const { client, author } = this.editor.session;
     const body = { reply_to: item.id, text, external, author };
     void this.outbox.send({ route: "comments", id: client.nextID(), body, about: clip(item.text, 400), typed: text });
@@ -103,6 +104,7 @@ export class Commenting {
     const outgoing: Outgoing = { route: "comments", id: session.client.nextID(), about, typed: text, external, reword };
     reword();
     this.unconfirmed.add(range);
+    this.editor.view.noteOtherStep({ what: "add a comment" });
     void this.outbox.send(outgoing).then(() => this.unconfirmed.delete(range));
     this.end();
   }

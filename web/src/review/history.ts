@@ -112,7 +112,8 @@ export class HistoryPanel {
     }
     const question = `Suggest undoing everything that ${name} has changed in this document since ${when(since)}? Nothing changes until you accept.`;
     if (!confirm(question)) return;
-    const made = (await this.review().revert(author, since)).suggestions?.length ?? 0;
+    const made =
+      (await this.editor.irreversibly("suggest undoing some changes", this.review().revert(author, since))).suggestions?.length ?? 0;
     tell(made > 0 ? `${plural(made, "suggestion")} would undo ${name}'s changes.` : `Nothing is left of ${name}'s changes since then.`);
   }
 

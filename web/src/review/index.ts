@@ -14,6 +14,7 @@ import { Cards } from "./cards";
 import { Commenting, newCommentKey } from "./commenting";
 import { ConflictDialog } from "./conflicts";
 import { askForCounter } from "./counter";
+import { decisionName } from "./decision-names";
 import { HistoryPanel } from "./history";
 import { decorate, redline } from "./in-text";
 import { Margin, type Note } from "./margin";
@@ -71,12 +72,12 @@ export class ReviewTools {
       mayDecide: this.mayDecide,
       isOwn: ({ item }: { item: Byline }) => this.isOwn({ item }),
       marks: () => this.board.marks,
-      decide: (decision: Decision) => this.outbox.decide(decision),
+      decide: (decision: Decision) => this.decide(decision),
       done: (mark: Mark) => this.board.hide(mark),
       reply: this.commenting.reply.bind(this.commenting),
       compare: (mark: ConflictMark) => this.stepToConflict(this.board.latest(mark).from),
       counter: (mark: SuggestionMark) =>
-        askForCounter(editor, this.board.latest(mark), (decision) => this.outbox.decide(decision).then(() => this.board.hide(mark))),
+        askForCounter(editor, this.board.latest(mark), (decision) => this.decide(decision).then(() => this.board.hide(mark))),
     };
     this.threads = new Threads(editor, actions);
     this.cards = new Cards(view.text, actions, this.threads);
@@ -112,6 +113,10 @@ export class ReviewTools {
   async begin(): Promise<void> {
     await this.untracked.refresh();
     await this.step(1, start);
+  }
+
+  private decide(decision: Decision): Promise<void> {
+    return this.editor.irreversibly(decisionName(decision), this.outbox.decide(decision));
   }
 
   private review(): Review {
@@ -159,7 +164,9 @@ export class ReviewTools {
       this.untracked.dom,
       button("Previous", "The suggestion, comment or conflict before (Shift-F8)", () => this.step(-1)),
       button("Next", "The next suggestion, comment or conflict (F8)", () => this.step(1)),
-      button("By author", "Accept or reject all of an author's suggestions", () => showByAuthor(this.review(), this.mayDecide)),
+      button("By author", "Accept or reject all of an author's suggestions", () =>
+        showByAuthor(this.editor, this.review(), this.mayDecide),
+      ),
       button("Conflicts", "Step through the places where changes met", () => this.stepToConflict()),
       show,
     );
@@ -242,7 +249,7 @@ export class ReviewTools {
     const { board, mayDecide } = this;
     const step = (direction: 1 | -1) => board.step(direction, ["conflicts"]) as Promise<ConflictMark | undefined>;
     board.activate(mark.key);
-    const decide = (decision: Decision) => this.outbox.decide(decision);
+    const decide = (decision: Decision) => this.decide(decision);
     new ConflictDialog(this.editor, { mayDecide, decide, step, done: (settled) => board.hide(settled) }, mark);
   }
 

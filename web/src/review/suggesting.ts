@@ -92,7 +92,7 @@ export class Suggesting {
       Backspace: () => this.takeBack("character"),
       "Ctrl-Backspace": () => this.takeBack("word"),
       "Alt-Backspace": () => this.takeBack("word"),
-      "Mod-z": () => this.on && this.undo(),
+      "Mod-z": () => this.on && void (view.mayUndoSuggestion() && this.undo()),
       "Mod-y": () => this.on && this.redo(),
       "Shift-Mod-z": () => this.on && this.redo(),
     });
@@ -374,6 +374,8 @@ export class Suggesting {
     const id = this.editor.session.client.nextID();
     const outgoing: Outgoing = { route: "edits", id, withdraws, about: "", typed: "", reword: () => this.word(proposal) };
     const proposal: Proposal = { id, changes, outgoing, earlier: [], moved: [], replaced: [] };
+    const stands = () => this.open === proposal || (this.made.includes(proposal) && !this.hides(id));
+    this.editor.view.noteOtherStep({ what: "make a suggestion", stands });
     return (this.open = proposal);
   }
 

@@ -113,8 +113,11 @@ export class ToCheck {
     const unsure = items.filter(({ state, reason }) => state === "unsure" && reason !== "renumbered");
     const typed = items.filter(({ target_at }) => target_at !== undefined);
     const allLive =
-      typed.length > 1 && this.action("Make all live", typed, (now) => this.review.makeLive(now, AbortSignal.timeout(patienceMs)));
-    const all = unsure.length > 1 && this.action("Confirm all", unsure, (now) => this.review.confirm(now, AbortSignal.timeout(patienceMs)));
+      typed.length > 1 &&
+      this.action("Make all live", typed, (now) => this.forGood(this.review.makeLive(now, AbortSignal.timeout(patienceMs))));
+    const all =
+      unsure.length > 1 &&
+      this.action("Confirm all", unsure, (now) => this.forGood(this.review.confirm(now, AbortSignal.timeout(patienceMs))));
     return h(
       "section",
       {},
@@ -134,12 +137,13 @@ export class ToCheck {
       const { from, to } = view.selection;
       const needsWords = item.reason === "lost" && ["link", "reference", "field", "control"].includes(item.kind);
       if (needsWords && from === to) tell("Select the words that it should be on, and press Place here again.");
-      else if (!view.refuses()) await this.review.place(item, session.sync.version, this.editor.offsets({ from, to }), signal());
+      else if (!view.refuses())
+        await this.forGood(this.review.place(item, session.sync.version, this.editor.offsets({ from, to }), signal()));
     };
     const buttons = [
       item.place && h("button", { onclick: show }, "Show"),
-      item.target_at !== undefined && this.action("Make it live", [item], (now) => this.review.makeLive(now, signal())),
-      item.place && this.action("Confirm", [item], (now) => this.review.confirm(now, signal())),
+      item.target_at !== undefined && this.action("Make it live", [item], (now) => this.forGood(this.review.makeLive(now, signal()))),
+      item.place && this.action("Confirm", [item], (now) => this.forGood(this.review.confirm(now, signal()))),
       canBePlaced(item) && this.action("Place here", [item], place),
       canBeRemoved(item) && this.action("Remove", [item], ([now]) => this.remove(now)),
     ];
@@ -157,6 +161,10 @@ export class ToCheck {
     const body = { id: client.nextID(), base, author, reason, operations: [{ op: "remove_object", id }] };
     await client.write(doc, "structure", { body }, AbortSignal.timeout(patienceMs));
     this.structured.steps.noteRemoval(id);
+  }
+
+  private forGood(work: Promise<unknown>): Promise<unknown> {
+    return this.editor.irreversibly("deal with something to check", work);
   }
 
   private get review() {

@@ -132,7 +132,8 @@ export class Meeting {
     this.places.push(...places);
     // Beside words of the person's that the base lacks, the cluster might put these on the wrong side.
     const isAlone =
-      run.every((one) => told.includes(one) || (this.isTypist && isRemoved(one))) && all.every((range) => this.offsetInBase(range) !== undefined);
+      run.every((one) => told.includes(one) || (this.isTypist && isRemoved(one))) &&
+      all.every((range) => this.offsetInBase(range) !== undefined);
     for (const placed of typed) placed.piece.seenAt = isAlone ? this.offsetInBase(placed) : undefined;
   }
 

@@ -25,6 +25,8 @@ export class Arrivals {
   private bared = new Map<Side, number>();
   /** Where the selection began, once others have deleted its first characters. It stays before what they write there. */
   private front?: number;
+  /** Where the selection began, before all that others have written there since. */
+  private start?: number;
 
   constructor(private now = () => performance.now()) {}
 
@@ -41,6 +43,7 @@ export class Arrivals {
       if (this.all.length > mostArrivals) return this.giveUp(time);
       if (selection.from < selection.to && change.from <= selection.from && selection.from < change.to) this.front ??= change.from;
       this.front &&= movePosition(this.front, [change], -1);
+      if (selection.from < selection.to) this.start = movePosition(this.start ?? selection.from, [change], -1);
       this.move(change);
       selection = selection.from < selection.to ? moveRange(selection, [change]) : moveCursor(selection.to, change);
       screen = takingIn(screen, change);
@@ -62,7 +65,7 @@ export class Arrivals {
     for (const arrival of this.all) arrival.intruded &&= !!selection && overlaps(arrival, selection);
     this.all = this.all.filter(({ intruded, time }) => intruded || this.isFresh(time));
     this.bared.clear();
-    this.front = undefined;
+    this.front = this.start = undefined;
   }
 
   /** The person has chosen all that is there, read or not. */
@@ -98,10 +101,15 @@ export class Arrivals {
     return this.front;
   }
 
+  /** What others have written just in front of a selection since it was made. */
+  leadOf({ from }: Range): Range {
+    return { from: Math.min(this.start ?? from, from), to: from };
+  }
+
   /** For a moment, everything counts as new. */
   private giveUp(time: number): false {
     this.all = [{ from: 0, to: Infinity, time, intruded: false }];
-    this.front = undefined;
+    this.front = this.start = undefined;
     return false;
   }
 

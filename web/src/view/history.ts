@@ -68,7 +68,8 @@ export class History {
   /** Oldest first. Those that are undone are at the end. */
   private steps: Step[] = [];
   private memories = 0;
-  private time = 0;
+  /** Counts the steps that have been begun, undone or redone. */
+  time = 0;
 
   /** The caller changes `text`, after it has told the history. */
   constructor(private text: FlatText) {
@@ -113,6 +114,11 @@ export class History {
       }
     }
     this.pieces = tagged;
+  }
+
+  /** When the step that `undo` would take back was last done, or 0. */
+  get timeOfLatest(): number {
+    return this.steps.findLast(({ undone }) => !undone)?.time ?? 0;
   }
 
   /** Gives why not, if others have built on the step. It is then given up, so that those before it can be reached. */

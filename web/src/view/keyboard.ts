@@ -4,6 +4,7 @@ import type { Aim } from "../sync/aim";
 import type { Change } from "../sync/change";
 import type { Arrivals } from "./arrivals";
 import type { FlatText } from "./flat-text";
+import { keepingLines } from "./own-lines";
 import type { Range, Side } from "./positions";
 import { deletedRange, type Unit } from "./typing";
 
@@ -38,10 +39,16 @@ export class Keyboard {
   replace(ranges: Range[], inserts: string[], pressed: Pressed): Outcome {
     const hasMissed = pressed.isDirect && lengthOf(ranges) > 0 && this.aim.hasMissed(pressed.selection);
     const chosen = hasMissed ? [[{ from: ranges[0].from, to: ranges[0].from }]] : this.chosen(ranges, pressed);
+    const hasSpared = lengthOf(chosen.flat()) < lengthOf(ranges);
+    const { from, to, cells } = pressed.selection;
+    for (const [i, range] of (from < to || cells ? ranges : []).entries()) {
+      const lead = cells ? { from: range.from, to: range.from } : this.arrivals.leadOf(range);
+      chosen[i] = keepingLines(this.text, range, chosen[i], lead, inserts[i] ?? "");
+    }
     const at = this.insertionPoint(ranges[0], inserts[0], pressed);
     if (at !== ranges[0].from) chosen[0].unshift({ from: at, to: at });
     const changes = chosen.flatMap((parts, i) => parts.map(({ from, to }, j) => ({ from, to, insert: (j === 0 && inserts[i]) || "" })));
-    return { changes, hasSpared: lengthOf(chosen.flat()) < lengthOf(ranges) };
+    return { changes, hasSpared };
   }
 
   /** Backspace (-1) or Delete (1) at a cursor. At words that others have just changed, it acts on the text as the person knew it. */

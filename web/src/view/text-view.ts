@@ -15,6 +15,7 @@ import { FlatText, type Line } from "./flat-text";
 import { type Action, History, type Move, type Travel } from "./history";
 import { inputHandlers, keyHandler, type Keys, standardKeys, tableKeys } from "./input";
 import { Keyboard, type Outcome, type Pressed } from "./keyboard";
+import { type OtherStep, OtherSteps } from "./other-steps";
 import { isBeforeOverlay, isDrawn, type Overlay, overlayAt, refusalAcross } from "./overlay";
 import { keysPastWidgets } from "./past-widgets";
 import { Places } from "./places";
@@ -89,6 +90,7 @@ export class TextView {
   private canvas: Canvas;
   private scroller: Scroller;
   private history: History;
+  private otherSteps = new OtherSteps();
   private decorations = new Decorations();
   private followers: Follower[] = [];
   private selectionListeners: (() => void)[] = [];
@@ -298,8 +300,21 @@ export class TextView {
     this.history.addAction(action);
   }
 
+  /** Notes a step of the person's that undo does not take back here. It returns the way to forget the step, should that fail. */
+  noteOtherStep(step: OtherStep): () => void {
+    this.lastKey = undefined;
+    return this.otherSteps.add(step, this.history.time);
+  }
+
   undo(): void {
-    if (!this.intercept) this.travel(this.history.undo());
+    if (!this.intercept) this.travel(this.otherSteps.beforeUndoInText(this.history.timeOfLatest) ?? this.history.undo());
+  }
+
+  /** Reports whether the person's last step is a suggestion, if they have taken any. If not, it tells them so. */
+  mayUndoSuggestion(): boolean {
+    const obstacle = this.otherSteps.beforeUndoOfSuggestion(this.history.timeOfLatest);
+    if (obstacle) tell(obstacle);
+    return !obstacle;
   }
 
   redo(): void {
@@ -325,6 +340,7 @@ export class TextView {
     this.canvas.view.dom.blur();
     this.apply([{ from: 0, to: this.text.length, insert: text }], false);
     this.history = new History(this.text);
+    this.otherSteps.startOver();
     this.arrivals.clear();
     this.select(cursor, cursor, "center");
   }
