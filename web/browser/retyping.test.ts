@@ -47,7 +47,7 @@ for (const [hers, his, apartMs] of [
   ["a selection", "Backspace", 200],
   ["a selection", "Backspace", 700],
   ["Backspace", "Backspace", 150],
-  ["Backspace", "Delete", 1000],
+  ["Backspace", "Delete", 600],
   ["Delete", "Ctrl-Backspace", 400],
   ["a selection", "typing first", 500],
 ] as const) {
@@ -61,3 +61,16 @@ for (const [hers, his, apartMs] of [
     assert.match((await doc.formatted("bold")).join("|"), /^due in (6045|4560) days$/);
   });
 }
+
+test("what she types just after accepting a suggestion at her cursor is no conflict", async (t) => {
+  const doc = await Doc.of(text);
+  await doc.post("edits", { mode: "suggest", patches: [{ at: text.indexOf("30"), delete: 2, insert: "45" }] });
+  const ada = await doc.openFor(t, "Ada");
+  await ada.select("due in ");
+  await ada.click("Accept");
+  await ada.sees("in 45 days");
+  await ada.page.focus(".ProseMirror");
+  await ada.type("up to ");
+  await ada.saved();
+  assert.deepEqual([await doc.text(), await doc.conflicts()], [text.replace("30", "up to 45"), []]);
+});

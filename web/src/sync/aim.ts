@@ -4,7 +4,8 @@ import { reactionMs } from "../view/arrivals";
 import { moveSelected, type Range, type Side, touches } from "../view/positions";
 import { reach, type Sliced, type Unit } from "../view/typing";
 import { type Change, growth } from "./change";
-import { type Claim, type Erasure, type Key, mostCells, Run, type Taken, type Unread } from "./run";
+import { type Claim, type Erasure, type Key, Run } from "./run";
+import { mostCells, Stretch, type Taken, type Unread } from "./stretch";
 
 /** Someone who has put the cursor at some words takes this long to see that they have changed, read the new ones and think again. */
 const readingMs = 2000;
@@ -101,7 +102,13 @@ export class Aim {
 
   /** What the cluster has yet to be told of the run. */
   claim(): Claim | undefined {
-    return this.run?.isLost ? undefined : this.run?.claim();
+    return this.run?.stretch.isLost ? undefined : this.run?.claim();
+  }
+
+  /** The person has turned to something else, such as a card, which may itself change the text at the cursor. */
+  leave(): void {
+    this.run = undefined;
+    this.placed.order = Infinity;
   }
 
   /** From now on the person knows all that is in the view. */
@@ -127,24 +134,24 @@ export class Aim {
   }
 
   private get isRunning(): boolean {
-    return !!this.run && !this.run.isLost && this.now() - this.lastKey.time < readingMs;
+    return !!this.run && !this.run.stretch.isLost && this.now() - this.lastKey.time < readingMs;
   }
 
   /** The run that the next key belongs to. */
   private current(): Run | undefined {
     if (!this.isRunning) this.run = this.begin();
-    return this.run?.isLost ? undefined : this.run;
+    return this.run?.stretch.isLost ? undefined : this.run;
   }
 
   /** Goes back to the text as the person knew it, and follows what has happened there since. */
   private begin(): Run | undefined {
     const [now, { placed }] = [this.now(), this];
     const steps = this.steps.filter(({ time }) => now - time < readingMs);
-    let stretch = { from: Math.max(0, this.selection.from - reach), to: this.selection.to + reach };
-    for (const { change } of steps.toReversed()) stretch = before(stretch, change);
-    if (stretch.to - stretch.from > mostCells) return undefined;
+    let range = { from: Math.max(0, this.selection.from - reach), to: this.selection.to + reach };
+    for (const { change } of steps.toReversed()) range = before(range, change);
+    if (range.to - range.from > mostCells) return undefined;
 
-    const run = new Run(stretch);
+    const run = new Run(new Stretch(range));
     const later = steps.filter(({ order }) => order >= placed.order);
     const hear = (step: Step) => {
       const { base, order, time } = step;
@@ -154,7 +161,7 @@ export class Aim {
     steps.slice(0, steps.length - later.length).forEach(hear);
     run.select(later[0]?.selection ?? this.selection, placed.first, placed.last);
     later.forEach(hear);
-    run.spell(this.view);
+    run.stretch.spell(this.view);
     return run;
   }
 }

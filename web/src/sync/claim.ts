@@ -6,7 +6,8 @@ import { type Change, splitsPair } from "./change";
 import type { Layer } from "./layer";
 import { rivalAt } from "./meeting";
 import { type Measure, visible } from "./pieces";
-import type { Claim, Key, Taken } from "./run";
+import type { Claim, Key } from "./run";
+import type { Taken } from "./stretch";
 import type { Origin, Trail } from "./trail";
 
 /** The units that the view shows of a range, which counts in the view or in the shared text. The layer is `at` that point of the stream. */

@@ -1,16 +1,23 @@
 // A run of keys at one place acts on the text as its author knows it: without what others have just written there, and with what
-// they have just deleted. This keeps both texts, as one list of characters. See journal/bugs/0.4/retyping.md.
+// they have just deleted. See journal/bugs/0.4/retyping.md.
 
 import { joinRanges, type Range, type Side, touches } from "../view/positions";
-import { deletedRange, type Sliced, type Unit } from "../view/typing";
-import { type Change, growth } from "./change";
+import { deletedRange, type Unit } from "../view/typing";
+import type { Change } from "./change";
+import {
+  type Cell,
+  cellsOf,
+  isGhost,
+  isKnown,
+  isPlain,
+  isShown,
+  isTheirs,
+  mostCells,
+  type Stretch,
+  type Taken,
+  type Unread,
+} from "./stretch";
 import type { Origin } from "./trail";
-
-/** One UTF-16 unit that a change takes out of the view. It has no origin if it was never saved. */
-export interface Taken {
-  text: string;
-  origin?: Origin;
-}
 
 /** What the person does to the view. */
 export interface Key {
@@ -19,27 +26,6 @@ export interface Key {
   taken: readonly Taken[];
   /** The character just before them. */
   neighbour?: Origin;
-}
-
-/** A change to the view by someone else, which the person has had no time to read. */
-export interface Unread {
-  /** The version before it. */
-  base: string;
-  /** Counts up in the order of arrival. */
-  order: number;
-  /** It came too late for them even to have noticed it. */
-  isUnnoticed: boolean;
-}
-
-interface Cell extends Partial<Taken> {
-  /** Who inserted it, unless it is old. An `edge` is no character, but an end of the selection. */
-  is?: "mine" | "theirs" | "edge";
-  /** It is not in the view. */
-  isGone?: boolean;
-  /** The person has deleted it. If it is still in the view, their key could not reach it. */
-  isStruck?: boolean;
-  /** The change that inserted or deleted it. */
-  unread?: Unread;
 }
 
 /** What the cluster must be told, on the version that the person knew, for it to list the conflict. */
@@ -57,29 +43,13 @@ export interface Erasure {
   cursor: number;
 }
 
-/** A longer stretch is not retyped key by key. */
-export const mostCells = 4000;
-
-const isShown = (cell: Cell) => !cell.isGone;
-const isPlain = (cell: Cell) => !cell.is && !cell.isGone && !cell.isStruck;
-const isKnown = (cell: Cell) => cell.is !== "theirs" && cell.is !== "edge" && !cell.isStruck;
-/** Someone else has deleted it, and the person does not know. */
-const isGhost = (cell: Cell) => !cell.is && !!cell.unread;
-const isTheirs = (cell: Cell) => cell.is === "theirs" && isShown(cell);
 const isInWord = (text = "") => /[\p{L}\p{N}]/u.test(text);
 const edge = (): Cell => ({ is: "edge", isGone: true });
-const blank = (count: number): Cell[] => Array.from({ length: count }, () => ({}));
-const cellsOf = (words: string, kind?: Cell): Cell[] => words.split("").map((text) => ({ ...kind, text }));
 
 export class Run {
-  /** More has changed here than it can follow. */
-  isLost = false;
   /** Nothing that the selection shows is what the person aimed at. */
   hasMissed = false;
 
-  private cells: Cell[];
-  /** Where the first cell is in the view. */
-  private from: number;
   private start = edge();
   private end = edge();
   /** The edges hold what the next key replaces. Otherwise the cursor is somewhere between them. */
@@ -95,29 +65,20 @@ export class Run {
   /** Others' characters that the view has taken out, to put them where the cluster has them. */
   private moving: Cell[] = [];
 
-  constructor(stretch: Range) {
-    this.from = stretch.from;
-    this.cells = blank(stretch.to - stretch.from);
-  }
-
-  /** Reads the letters of what is in the view. */
-  spell(view: Sliced): void {
-    const text = view.slice(this.from, this.positionOf(this.cells.length));
-    this.cells.filter(isShown).forEach((cell, i) => (cell.text = text[i]));
-  }
+  constructor(readonly stretch: Stretch) {}
 
   /** Whether a range of the view touches what the person has changed in this run. */
   touches({ from, to }: Range): boolean {
     const own = this.cells.flatMap((cell, i) => (cell.is === "mine" || cell.isStruck ? [i] : []));
-    return own.length > 0 && from <= this.positionOf(own.at(-1)! + 1) && this.positionOf(own[0]) <= to;
+    return own.length > 0 && from <= this.stretch.positionOf(own.at(-1)! + 1) && this.stretch.positionOf(own[0]) <= to;
   }
 
   /** The person puts the selection on a range of the view. `first` and `last` are its outermost characters. */
   select({ from, to }: Range, first = "", last = ""): void {
-    this.cells = this.cells.filter((cell) => cell.is !== "edge");
-    if (!this.cover({ from, to })) return;
+    this.stretch.drop(({ is }) => is === "edge");
+    if (!this.stretch.cover({ from, to })) return;
     // A double click on a word that has just gone selects the spaces that were around it.
-    this.hasMissed = to - from === 2 && first + last === "  " && isGhost(this.cells[this.indexAfter(from + 1)]);
+    this.hasMissed = to - from === 2 && first + last === "  " && isGhost(this.cells[this.stretch.indexAfter(from + 1)]);
     const [low, high] =
       from === to || this.hasMissed ? this.aroundCursor((from + to) / 2) : [this.edgeOf(from, -1, first), this.edgeOf(to, 1, last)];
     this.cells.splice(high, 0, this.end);
@@ -128,12 +89,12 @@ export class Run {
 
   /** Takes in a change to the view that is no key of this run. Unless it is `unread`, the person knows of it. */
   hear(change: Change, taken: readonly Taken[], unread?: Unread): void {
-    if (!this.admits(change)) return;
+    if (!this.stretch.admits(change)) return;
     const { cells } = this;
-    const [at, replaced] = [this.indexAfter(change.from), this.shownIn(change)];
+    const [at, replaced] = [this.stretch.indexAfter(change.from), this.stretch.shownIn(change)];
     // Whoever changes the person's own words has read them, and is no rival unless the person is still at that very place.
     const touched = replaced.length > 0 ? replaced : [cells[at - 1], cells[at]];
-    const cursor = this.positionOf(cells.indexOf(this.end));
+    const cursor = this.stretch.positionOf(cells.indexOf(this.end));
     const isInOwn = touched.every((cell) => cell?.is === "mine") && !touches(change, { from: cursor, to: cursor });
     if (isInOwn) unread = undefined;
     this.heard = unread?.order ?? this.heard;
@@ -149,27 +110,27 @@ export class Run {
 
   /** Takes in half of a move of others' words past the person's own. */
   move(change: Change): void {
-    if (!this.admits(change)) return;
-    const moved = this.shownIn(change);
-    this.cells = this.cells.filter((cell) => !moved.includes(cell));
+    if (!this.stretch.admits(change)) return;
+    const moved = this.stretch.shownIn(change);
+    this.stretch.drop((cell) => moved.includes(cell));
     this.moving.push(...moved);
     const back = cellsOf(change.insert).map((cell) => this.moving.shift() ?? cell);
-    this.cells.splice(this.indexAfter(change.from), 0, ...back);
+    this.cells.splice(this.stretch.indexAfter(change.from), 0, ...back);
   }
 
   /** Backspace (-1) or Delete (1) at a cursor. It gives nothing if no unread change is there, so the key can act on the view. */
   erase(cursor: number, side: Side, unit: Unit): Erasure | undefined {
     const aimed = this.aimedAt(side, unit);
-    if (!this.place(aimed.at(-1)).some(({ unread }) => unread)) return undefined;
+    if ((aimed.length === 0 && !this.isSelection) || !this.place(aimed.at(-1)).some(({ unread }) => unread)) return undefined;
     const chosen = this.isSelection ? this.strikeSelected() : [];
     this.collapse(side < 0 ? this.end : this.start);
     if (chosen.length > 0) return { deleted: [], cursor };
 
     for (const cell of aimed.filter(isGhost)) this.strike(cell);
     const shown = aimed.filter(isShown);
-    const deleted = joinRanges(shown.map((cell) => this.rangeOf(cell)));
+    const deleted = joinRanges(shown.map((cell) => this.stretch.rangeOf(cell)));
     const span = { from: Math.min(cursor, deleted[0]?.from), to: Math.max(cursor, deleted.at(-1)?.to ?? 0) };
-    const crossed = shown.length > 0 ? this.shownIn(span).filter((cell) => !shown.includes(cell)) : [];
+    const crossed = shown.length > 0 ? this.stretch.shownIn(span).filter((cell) => !shown.includes(cell)) : [];
     const isOneWord = unit === "word" && crossed.every(isTheirs) && [...crossed, ...shown].every(({ text }) => isInWord(text));
     if (shown.length > 0 && (crossed.length === 0 || isOneWord)) return { deleted, cursor };
     for (const cell of shown) cell.isStruck = !cell.is;
@@ -177,27 +138,27 @@ export class Run {
 
     // A key takes only a character that is beside the cursor, so that has to pass the others' words first.
     const [next] = shown.length > 0 ? [] : this.knownFrom(this.end, side);
-    const beyond = next && isShown(next) ? this.rangeOf(next)[side < 0 ? "to" : "from"] : cursor;
+    const beyond = next && isShown(next) ? this.stretch.rangeOf(next)[side < 0 ? "to" : "from"] : cursor;
     return { deleted: [], cursor: this.mayCross(cursor, beyond) ? beyond : cursor };
   }
 
   /** Where the person's words go in the view, if an unread change is at the cursor. Others may be typing on at the end of theirs. */
   get insertionPoint(): number | undefined {
-    return this.isMet() ? this.positionOf(this.insertionIndex()) : undefined;
+    return this.isMet() ? this.stretch.positionOf(this.insertionIndex()) : undefined;
   }
 
   /** Takes in a key, and reports whether it fits the text as the run has it. */
   type({ changes, taken, neighbour }: Key): boolean {
     const span = { from: changes[0].from, to: changes.at(-1)!.to };
-    const deleted = this.cover(span) ? changes.flatMap((change) => this.shownIn(change)) : [];
+    const deleted = this.stretch.cover(span) ? changes.flatMap((change) => this.stretch.shownIn(change)) : [];
     const [written, ...more] = changes.filter(({ insert }) => insert !== "");
-    if (this.isLost || more.length > 0 || deleted.some(isTheirs) || (written?.insert.length ?? 0) > mostCells) return false;
+    if (this.stretch.isLost || more.length > 0 || deleted.some(isTheirs) || (written?.insert.length ?? 0) > mostCells) return false;
 
-    const after = written && this.cells[this.indexAfter(written.from) - 1];
+    const after = written && this.cells[this.stretch.indexAfter(written.from) - 1];
     if (this.isSelection) this.strikeSelected();
     deleted.forEach((cell, i) => cell.is || this.strike(Object.assign(cell, taken[i], { isGone: true })));
     const own = deleted.filter(({ is }) => is === "mine");
-    this.cells = this.cells.filter((cell) => !own.includes(cell));
+    this.stretch.drop((cell) => own.includes(cell));
     this.collapse(this.end);
     if (!written) return true;
 
@@ -208,7 +169,7 @@ export class Run {
     const words = cellsOf(written.insert, { is: "mine" });
     this.cells.splice(index, 0, ...words);
     // Among characters that have gone, the words keep the place that the person meant.
-    this.cells = this.cells.filter(({ is }) => is !== "edge");
+    this.stretch.drop(({ is }) => is === "edge");
     this.cells.splice(this.cells.indexOf(words.at(-1)!) + 1, 0, this.start, this.end);
     return true;
   }
@@ -230,7 +191,7 @@ export class Run {
 
   /** The first and the last index that a cursor may have been meant for. At an end of new words, it is at that end of the old ones. */
   private aroundCursor(cursor: number): [number, number] {
-    const [low, high] = [this.indexAfter(cursor), this.indexBefore(cursor)];
+    const [low, high] = [this.stretch.indexAfter(cursor), this.stretch.indexBefore(cursor)];
     const [left, right] = [this.cells[low - 1]?.is, this.cells[high]?.is];
     if (left === "mine" || (!left && right === "theirs")) return [low, low];
     if (right === "mine" || (left === "theirs" && !right)) return [high, high];
@@ -239,7 +200,7 @@ export class Run {
 
   /** Whoever selects new words, or what is left of an old one, was aiming at all that has gone there. */
   private edgeOf(position: number, side: Side, outermost: string): number {
-    const [low, high] = [this.indexAfter(position), this.indexBefore(position)];
+    const [low, high] = [this.stretch.indexAfter(position), this.stretch.indexBefore(position)];
     const [inner, outer] = side < 0 ? [high, low] : [low, high];
     if (this.cells[side < 0 ? high : low - 1].is === "theirs") return this.pastUnread(inner, side);
     return [outermost, ...this.cells.slice(low, high).map(({ text }) => text)].every(isInWord) ? outer : inner;
@@ -248,6 +209,10 @@ export class Run {
   private pastUnread(index: number, side: Side): number {
     while (this.cells[side < 0 ? index - 1 : index]?.unread) index += side;
     return index;
+  }
+
+  private get cells(): Cell[] {
+    return this.stretch.cells;
   }
 
   private strike(cell: Cell): void {
@@ -286,7 +251,7 @@ export class Run {
    * those, their keys would have reached as far. Or else they cannot have.
    */
   private mayCross(cursor: number, position: number): boolean {
-    const crossed = this.shownIn({ from: Math.min(cursor, position), to: Math.max(cursor, position) });
+    const crossed = this.stretch.shownIn({ from: Math.min(cursor, position), to: Math.max(cursor, position) });
     const spent = this.place().filter((cell) => isGhost(cell) && cell.isStruck).length;
     return crossed.every(isTheirs) && (crossed.length <= spent || crossed.every(({ unread }) => unread!.isUnnoticed));
   }
@@ -324,54 +289,8 @@ export class Run {
   }
 
   private collapse(kept: Cell): void {
-    this.cells = this.cells.filter((cell) => cell.is !== "edge" || cell === kept);
+    this.stretch.drop((cell) => cell.is === "edge" && cell !== kept);
     this.cells.splice(this.cells.indexOf(kept), 1, this.start, this.end);
     this.isSelection = this.hasMissed = false;
-  }
-
-  /** Reports whether a change is within the cells. For one before them, it moves them. */
-  private admits(change: Change): boolean {
-    if (change.to < this.from) this.from += growth(change);
-    else if (change.from <= this.positionOf(this.cells.length)) return this.cover(change, change.insert.length);
-    return false;
-  }
-
-  /** Adds cells until they hold a range, and reports whether there was room for them and for `more`. */
-  private cover({ from, to }: Range, more = 0): boolean {
-    const [before, after] = [Math.max(0, this.from - from), Math.max(0, to - this.positionOf(this.cells.length))];
-    this.isLost ||= this.cells.length + before + after + more > mostCells;
-    if (this.isLost) return false;
-    this.cells = [...blank(before), ...this.cells, ...blank(after)];
-    this.from -= before;
-    return true;
-  }
-
-  private shownIn({ from, to }: Range): Cell[] {
-    return this.cells.filter(isShown).slice(from - this.from, to - this.from);
-  }
-
-  private rangeOf(cell: Cell): Range {
-    const from = this.positionOf(this.cells.indexOf(cell));
-    return { from, to: from + 1 };
-  }
-
-  private positionOf(index: number): number {
-    let position = this.from;
-    for (let i = 0; i < index; i++) position += Number(isShown(this.cells[i]));
-    return position;
-  }
-
-  /** The index just after the shown cell that ends at a position. */
-  private indexAfter(position: number): number {
-    let index = 0;
-    for (let at = this.from; at < position; index++) at += Number(isShown(this.cells[index]));
-    return index;
-  }
-
-  /** The index of the shown cell that starts at a position. */
-  private indexBefore(position: number): number {
-    let index = this.indexAfter(position);
-    while (this.cells[index]?.isGone) index++;
-    return index;
   }
 }

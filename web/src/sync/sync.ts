@@ -29,9 +29,9 @@ import { Meeting, supersedes, withWords } from "./meeting";
 import { type Collision, findOverlaps, type Overlap } from "./overlap";
 import { isPlain, isUntouched, type Piece, shared, sum, visible } from "./pieces";
 import { contentOf } from "./request";
-import type { Taken } from "./run";
 import { lostTo, type SetAside, setAside, structureAside } from "./set-aside";
 import { blindManner, type Stated } from "./statement";
+import type { Taken } from "./stretch";
 import { Trail } from "./trail";
 
 /** The edit that is on its way. */

@@ -303,6 +303,7 @@ export class TextView {
   /** Notes a step of the person's that undo does not take back here. It returns the way to forget the step, should that fail. */
   noteOtherStep(step: OtherStep): () => void {
     this.lastKey = undefined;
+    this.aim.leave();
     return this.otherSteps.add(step, this.history.time);
   }
 

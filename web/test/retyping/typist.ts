@@ -46,7 +46,10 @@ export class Typist {
   hear(...events: ChangeEvent[]): void {
     this.waiting.push(...events);
     if (this.composed || this.now() < this.busyUntil) return;
-    const changes = this.waiting.splice(0).flatMap((event) => this.sync.receive(event).changes);
+    this.show(this.waiting.splice(0).flatMap((event) => this.sync.receive(event).changes));
+  }
+
+  show(changes: Change[]): void {
     if (changes.length > 0) this.disturbedAt = Math.min(this.disturbedAt, this.now());
     this.arrivals.hear(changes, this.selection, { from: 0, to: this.text.length });
     for (const change of changes) this.text.replace(change);
