@@ -29,6 +29,7 @@ export interface AmendAnswer {
 export interface AmendRequest {
   /** with security on, only the credential's name */
   author?: string;
+  /** true is for its author, if that is a person; any editor may send false */
   external?: boolean;
   /** of this change, so that a late retry cannot undo a later one; or the header Idempotency-Key */
   id?: string;
@@ -220,6 +221,8 @@ export interface ClusterAnswer {
   site: string;
   sites: SiteSummary[];
   waiting?: string[];
+  /** how many of the 64 shards take no edits at this site */
+  waiting_shards?: number;
 }
 
 export interface CommentAnswer {
@@ -233,7 +236,7 @@ export interface CommentRequest {
   author?: string;
   /** the version that from and to refer to; not for a reply */
   base?: string;
-  /** lets it go to the other side in a Word file */
+  /** lets it go to the other side in a Word file; not for an agent */
   external?: boolean;
   from?: number;
   /** chosen as an edit's is, and not that of any edit */
@@ -526,7 +529,7 @@ export interface ItemToCheck {
   /** the ID of the edit that left it so; empty if no one edit did */
   edit: string;
   id: string;
-  /** that of an object or a field; or bookmark, typed_reference, table, clause, or contents for a table of those */
+  /** that of an object or a field; or bookmark, typed_reference, table, clause, contents for a table of those, or file for the imported one */
   kind: string;
   reason: string;
   /** the other wordings that concurrent edits gave a note */
@@ -538,7 +541,7 @@ export interface ItemToCheck {
   text: string;
   /** where its words end, if it has any in the text */
   to?: number;
-  /** what a reference would read if it followed its target */
+  /** what a reference would read if it followed its target, or an object with its tracked changes accepted */
   value?: string;
 }
 
@@ -895,12 +898,75 @@ export interface PreviewAnswer {
   cut: boolean;
   /** their undecided changes that go out as rejected by us */
   overruled: Overruled[];
+  /** the reply lacks the turn's mark and has untracked changes, so it may be another deal's file */
+  unmarked?: boolean;
   version: string;
+  /** for a person to read before the next turn is sent */
+  warning?: string;
   withheld: {
     comments: number;
     /** ours that are undecided */
     suggestions: number;
   };
+}
+
+export interface PrintedMargin {
+  centre: PrintedRun[];
+  left: PrintedRun[];
+  right: PrintedRun[];
+  watermark?: string;
+}
+
+export interface PrintedMargins {
+  even: PrintedMargin;
+  first: PrintedMargin;
+  usual: PrintedMargin;
+}
+
+export interface PrintedRun {
+  /** page or pages: the number that stands here */
+  count?: string;
+  /** the shares of the picture that are cut off at its left, top, right and bottom */
+  crop?: number[];
+  height?: number;
+  /** a name in pictures */
+  picture?: string;
+  text?: string;
+  /** what stands here that no browser can draw, such as a chart */
+  undrawn?: string;
+  /** in points */
+  width?: number;
+}
+
+export interface PrintedSection {
+  /** the number of its first page, if numbering starts again */
+  first_page?: number;
+  footer: PrintedMargins;
+  from: number;
+  header: PrintedMargins;
+  /** Word's name for the form of its page numbers */
+  page_format?: string;
+}
+
+export interface Printout {
+  /** what each picture, text box, equation or embedded file shows, and the pictures of each note, by ID */
+  objects: { [key: string]: {
+    /** page or pages: the number that stands here */
+    count?: string;
+    /** the shares of the picture that are cut off at its left, top, right and bottom */
+    crop?: number[];
+    height?: number;
+    /** a name in pictures */
+    picture?: string;
+    text?: string;
+    /** what stands here that no browser can draw, such as a chart */
+    undrawn?: string;
+    /** in points */
+    width?: number;
+  }[] };
+  /** data URLs, by name */
+  pictures: { [key: string]: string };
+  sections: PrintedSection[];
 }
 
 export interface ProblemAnswer {
@@ -926,6 +992,8 @@ export interface ReadAnswer {
 export interface Recognised {
   /** mark if the file says so itself, only if there is no other turn, or else unknown */
   how: string;
+  /** it is the very file that a turn gave, so ask a person whether they really sent it back */
+  ours?: boolean;
   /** absent if it cannot be told */
   turn?: string;
 }
@@ -1004,8 +1072,12 @@ export interface ReplyCounts {
   /** with the replies to comments */
   comments: number;
   suggestions: number;
+  /** the reply lacks the turn's mark and has untracked changes, so it may be another deal's file */
+  unmarked?: boolean;
   /** those of the suggestions that they did not track */
   untracked: number;
+  /** for a person to read before the next turn is sent */
+  warning?: string;
 }
 
 export interface ReserveAnswer {
@@ -1252,6 +1324,8 @@ export interface SiteRequest {
 }
 
 export interface SiteSummary {
+  /** shards here take no edits until a silent node of that site answers */
+  awaited?: boolean;
   /** entries that it lacks */
   behind: number;
   /** for this node's own site, its staleness; for another, the one-way delay */
@@ -1603,8 +1677,12 @@ export interface TurnReply {
   id: string;
   suggestions: number;
   time: string;
+  /** the reply lacks the turn's mark and has untracked changes, so it may be another deal's file */
+  unmarked?: boolean;
   /** those of the suggestions that they did not track */
   untracked: number;
+  /** for a person to read before the next turn is sent */
+  warning?: string;
 }
 
 export interface TurnRequest {

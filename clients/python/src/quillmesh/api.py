@@ -354,6 +354,7 @@ NodeSummary = TypedDict("NodeSummary", {
 })
 
 SiteSummary = TypedDict("SiteSummary", {
+    "awaited": NotRequired[bool],
     "behind": int,
     "lag_ms": int,
     "name": str,
@@ -371,6 +372,7 @@ ClusterAnswer = TypedDict("ClusterAnswer", {
     "site": str,
     "sites": list[SiteSummary],
     "waiting": NotRequired[list[str]],
+    "waiting_shards": NotRequired[int],
 })
 
 CommentAnswer = TypedDict("CommentAnswer", {
@@ -886,8 +888,47 @@ PreviewAnswer = TypedDict("PreviewAnswer", {
     "comments": list[SentComment],
     "cut": bool,
     "overruled": list[Overruled],
+    "unmarked": NotRequired[bool],
     "version": str,
+    "warning": NotRequired[str],
     "withheld": dict[str, Any],
+})
+
+PrintedRun = TypedDict("PrintedRun", {
+    "count": NotRequired[str],
+    "crop": NotRequired[list[float]],
+    "height": NotRequired[float],
+    "picture": NotRequired[str],
+    "text": NotRequired[str],
+    "undrawn": NotRequired[str],
+    "width": NotRequired[float],
+})
+
+PrintedMargin = TypedDict("PrintedMargin", {
+    "centre": list[PrintedRun],
+    "left": list[PrintedRun],
+    "right": list[PrintedRun],
+    "watermark": NotRequired[str],
+})
+
+PrintedMargins = TypedDict("PrintedMargins", {
+    "even": PrintedMargin,
+    "first": PrintedMargin,
+    "usual": PrintedMargin,
+})
+
+PrintedSection = TypedDict("PrintedSection", {
+    "first_page": NotRequired[int],
+    "footer": PrintedMargins,
+    "from": int,
+    "header": PrintedMargins,
+    "page_format": NotRequired[str],
+})
+
+Printout = TypedDict("Printout", {
+    "objects": dict[str, Any],
+    "pictures": dict[str, Any],
+    "sections": list[PrintedSection],
 })
 
 ProblemAnswer = TypedDict("ProblemAnswer", {
@@ -910,6 +951,7 @@ ReadAnswer = TypedDict("ReadAnswer", {
 
 Recognised = TypedDict("Recognised", {
     "how": str,
+    "ours": NotRequired[bool],
     "turn": NotRequired[str],
 })
 
@@ -955,7 +997,9 @@ ReplaceRequest = TypedDict("ReplaceRequest", {
 ReplyCounts = TypedDict("ReplyCounts", {
     "comments": int,
     "suggestions": int,
+    "unmarked": NotRequired[bool],
     "untracked": int,
+    "warning": NotRequired[str],
 })
 
 ReserveAnswer = TypedDict("ReserveAnswer", {
@@ -1242,7 +1286,9 @@ TurnReply = TypedDict("TurnReply", {
     "id": str,
     "suggestions": int,
     "time": str,
+    "unmarked": NotRequired[bool],
     "untracked": int,
+    "warning": NotRequired[str],
 })
 
 Turn = TypedDict("Turn", {
@@ -1420,13 +1466,14 @@ class Calls(ABC):
         doc: str,
         id: str,
         *,
+        replies: int | None = None,
         key: str | None = None,
         author: str | None = None,
     ) -> ResolvedAnswer:
         """Mark a comment as dealt with."""
         return cast(ResolvedAnswer, self._call(
             "POST", "/v1/docs/{doc}/comments/{id}/resolve", {"doc": doc, "id": id},
-            query={"key": key, "author": author},
+            query={"replies": replies, "key": key, "author": author},
             body={},
         ))
 
