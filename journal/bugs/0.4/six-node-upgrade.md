@@ -1,0 +1,40 @@
+# An upgrade of six nodes that did not settle, with ledgers that differed
+
+Status: open. The wait is real, on starved cores. Ledgers that differ were not seen.
+
+## The lead
+[Seen once](../0.3.1/README.md) on very crowded cores, and not explained. No script or log was kept.
+
+## What we ran
+Six nodes on the standard links, upgraded one at a time under the load of the rolling tests, with all six on one core. Then every node's ledger was compared, row by row.
+
+| beside them on that core | upgrade | runs | result |
+| --- | --- | --- | --- |
+| another such cluster | 0.3.0 to 0.3.1 | 6 | settled, with equal ledgers |
+| another, and at first a compiler | 0.3.1 to this build | 6 | 5 likewise. In one a site's shards were still on one node after a minute, and the run ended there |
+| another, or 14 busy loops | 0.3.1 to itself, or to this build | 6 | settled, with a row for each acknowledged edit |
+| one to three others, on a machine with 2.5 times more work than cores | 0.3.0 to 0.3.1 | 1 | settled 74 s after the load ended, with a row for each acknowledged edit |
+| the same | 0.3.1 to this build | 4 | **did not settle** |
+
+In the last three rows the operator went on to the next node after 20 s, full copy or not, which the guide forbids. Four more clusters could not even be founded in a minute.
+
+## What did not settle
+Two of the four were traced. They were given five cores, and 75 s later every paid edit still got 503, "the shards are checking the pool".
+
+While starved, the two nodes of a site kept taking each other's shards, at several sites at once. That began timelines, so the pool was in doubt.
+A few shards were left with "two or more sites are on empty or old disks", though no disk had been wiped. The check of the pool needs every shard, so it never ended.
+A restart of all six on copies of those disks did not end it, and no node could give a fresh ledger. We did not try an override.
+
+That looks like [one-wipe-waits](../0.3.1/one-wipe-waits.md), with a second failover in the place of the wipe.
+It would also explain the lead. `verify` takes whatever ledgers it can read once 15 s have passed, and a site at which a shard waits may lack its last rows.
+
+In the other two, a few of the 72 writers never finished, though the logs show healthy views. We did not record their answers.
+The test's writers give up creating their documents after 30 s, and then send an empty base for ever, which may be all that it was.
+
+## What is not known
+- Why the shards were not given back to the nodes that had their data.
+- Whether 0.3.1 alone does the same. It had only one run at the worst starvation, and settled.
+  The [new timeline](left-seal-1.md) of 0.4 does not change which disks count as lost, but we have not ruled it out by a run.
+
+## Wrong guess
+We first took the pool's check itself for stuck, and built a program that logs the reports that it waits for. Three runs of that all settled. The kept disks gave the cause.
