@@ -79,6 +79,7 @@ export class Commenting {
 
   /** Returns its ID. */
   reply({ item }: CommentMark, text: string, external: boolean): string {
+    this.editor.view.noteOtherStep({ what: "reply to a comment" });
     const { client, author } = this.editor.session;
     const [id, body] = [client.nextID(), { reply_to: item.id, text, external, author }];
     void this.outbox.send({ route: "comments", id, body, about: clip(item.text, 400), typed: text });
@@ -105,6 +106,7 @@ export class Commenting {
     const outgoing: Outgoing = { route: "comments", id: session.client.nextID(), about, typed: text, external, reword };
     reword();
     this.unconfirmed.add(range);
+    this.editor.view.noteOtherStep({ what: "add a comment" });
     void this.outbox.send(outgoing).then(() => this.unconfirmed.delete(range));
     this.end();
   }
