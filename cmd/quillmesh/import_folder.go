@@ -30,6 +30,7 @@ type folderImport struct {
 	parallel       int
 	timeout        time.Duration // for each file; 0 is none
 
+	names                      folderNames
 	pace                       pace
 	imported, earlier, refused atomic.Int64
 }
@@ -50,6 +51,9 @@ func (f *folderImport) run(ctx context.Context) error {
 	total := len(paths) + int(f.refused.Load())
 	if total == 0 {
 		return fmt.Errorf("%s has no files", f.folder)
+	}
+	if err := f.nameFolders(ctx, paths); err != nil {
+		return err
 	}
 	progress := rate.Sometimes{Interval: 2 * time.Second}
 	workers, working := errgroup.WithContext(ctx)
@@ -102,6 +106,46 @@ func (f *folderImport) list(ctx context.Context) (paths []string, err error) {
 	return paths, err
 }
 
+// nameFolders settles each folder's prefix, and tells of those that someone who raises a wall could not guess.
+func (f *folderImport) nameFolders(ctx context.Context, paths []string) error {
+	documents, err := f.documents(ctx)
+	if err != nil {
+		return err
+	}
+	var notices []string
+	f.names, notices = nameFolders(f.prefix, paths, documents, func(path string) ([]byte, error) {
+		return readWordFile(filepath.Join(f.folder, path))
+	})
+	for _, notice := range notices {
+		fmt.Fprintln(os.Stderr, notice)
+	}
+	return nil
+}
+
+// documents gives, in order, the names that have the prefix already.
+func (f *folderImport) documents(ctx context.Context) (names []string, err error) {
+	const pageSize = 1000
+	start := f.prefix + "."
+	for after := start; strings.HasPrefix(after, start); {
+		var page []string
+		asking, cancel := f.withTimeout(ctx)
+		page, after, err = f.client.List(asking, after, pageSize)
+		cancel()
+		if err != nil {
+			return nil, err
+		}
+		names = append(names, page...)
+	}
+	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, start) }), nil
+}
+
+func (f *folderImport) withTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	if f.timeout > 0 {
+		return context.WithTimeout(ctx, f.timeout)
+	}
+	return context.WithCancel(ctx)
+}
+
 // importFile gives an error only if the other files would fare no better.
 func (f *folderImport) importFile(ctx context.Context, path string) error {
 	file, err := readWordFile(filepath.Join(f.folder, path))
@@ -113,11 +157,8 @@ func (f *folderImport) importFile(ctx context.Context, path string) error {
 		return err
 	}
 	interrupted := ctx.Err
-	if f.timeout > 0 {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, f.timeout)
-		defer cancel()
-	}
+	ctx, cancel := f.withTimeout(ctx)
+	defer cancel()
 	doc, found, err := f.find(ctx, path, file)
 	count := &f.earlier
 	if client.Code(err) == client.NoSuchDocument {
@@ -142,7 +183,7 @@ func (f *folderImport) importFile(ctx context.Context, path string) error {
 // find looks for a file's document under each name that a run may have given it. If there is none, it returns the name
 // to give it now.
 func (f *folderImport) find(ctx context.Context, path string, file []byte) (doc string, found client.Summary, err error) {
-	names := []string{formerNameOfImport(f.prefix, path, file), nameOfImport(f.prefix, path, file)}
+	names := []string{formerNameOfImport(f.prefix, path, file), f.names.nameOf(path, file)}
 	for _, doc = range slices.Compact(names) {
 		asked := time.Now()
 		found, err = f.client.Describe(ctx, doc)

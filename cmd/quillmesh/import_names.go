@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/base32"
 	"fmt"
+	"path"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -14,43 +15,49 @@ import (
 
 // The name that a file is given must never change, or a run that is resumed would import everything again.
 
-// nameOfImport is the same on a system that stores a letter and its accent apart. Each folder is one step of it,
-// between dots, so that a wall or a scope can name that folder.
+const (
+	fileHashLength, folderHashLength = 12, 8
+	// longestStart is what a name has room for before its dash and its file's hash.
+	longestStart = 128 - fileHashLength - len("-")
+)
+
+// nameOfImport is the name of a file none of whose folders is marked.
 func nameOfImport(prefix, path string, file []byte) string {
-	path = norm.NFC.String(filepath.ToSlash(path))
-	steps := strings.Split(withoutExtension(path), "/")
-	for i, step := range steps {
-		if isFolder := i < len(steps)-1; isFolder && !isASCII(step) {
-			steps[i] = nameOfFolder(step)
-		} else {
-			steps[i] = withoutAccents(step)
-		}
-	}
-	return joinName(prefix, strings.Join(steps, "."), path, file)
+	return folderNames{prefix: prefix}.nameOf(path, file)
+}
+
+// nameOf is the same on a system that stores a letter and its accent apart. Each folder is one step of it,
+// between dots, so that a wall or a scope can name that folder.
+func (n folderNames) nameOf(file string, content []byte) string {
+	file = norm.NFC.String(filepath.ToSlash(file))
+	return joinName(n.startOf(path.Dir(file))+asName(withoutAccents(withoutExtension(path.Base(file)))), file, content)
 }
 
 // formerNameOfImport is the name that release 0.3 gave. It differs only for a path that is not all ASCII.
 func formerNameOfImport(prefix, path string, file []byte) string {
 	path = filepath.ToSlash(path)
-	return joinName(prefix, strings.ReplaceAll(withoutExtension(path), "/", "."), path, file)
+	return joinName(prefix+"."+asName(strings.ReplaceAll(withoutExtension(path), "/", ".")), path, file)
 }
 
 var notInNames = regexp.MustCompile(`[^a-z0-9._]+`)
 
 func asName(words string) string { return notInNames.ReplaceAllString(strings.ToLower(words), "-") }
 
-func joinName(prefix, words, path string, file []byte) string {
-	const longestName, hashLength = 128, 12
-	name := strings.TrimRight(cutTo(prefix+"."+asName(words), longestName-hashLength-1), "-")
-	return name + "-" + hashOf(fmt.Sprintf("%x %s", sha256.Sum256(file), path))[:hashLength]
+func joinName(start, path string, file []byte) string {
+	hash := hashOf(fmt.Sprintf("%x %s", sha256.Sum256(file), path))[:fileHashLength]
+	return strings.TrimRight(cutTo(start, longestStart), "-") + "-" + hash
 }
 
-// nameOfFolder is for one whose letters a name cannot hold. Its hash tells Müller from Muller, and 東京 from 大阪.
+// nameOfFolder adds a hash if a name cannot hold the folder's letters.
+// That tells Müller from Muller, and 東京 from 大阪.
 func nameOfFolder(folder string) string {
-	const longestWords, hashLength = 24, 8
+	const longestWords = 24
+	if isASCII(folder) {
+		return asName(folder)
+	}
 	words := asName(strings.ReplaceAll(withoutAccents(folder), ".", " "))
 	words = strings.Trim(cutTo(words, longestWords), "-_")
-	return strings.TrimPrefix(words+"-"+hashOf(folder)[:hashLength], "-")
+	return strings.TrimPrefix(words+"-"+hashOf(folder)[:folderHashLength], "-")
 }
 
 func hashOf(text string) string {
