@@ -230,6 +230,7 @@ func (m *anthropicMeter) event(data []byte) step {
 		m.worked, m.counted, m.thoughts = true, false, event.Delta.appendThought(m.thoughts)
 	case "message_delta":
 		m.add(event.Usage)
+		m.worked = m.worked || event.Usage.Output != nil && *event.Usage.Output > 0
 		m.counted, m.ended = event.Usage.Output != nil && *event.Usage.Output == m.output, event.Delta.StopReason != ""
 	case "message_stop":
 		m.ended = true

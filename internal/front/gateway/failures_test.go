@@ -34,7 +34,11 @@ func TestAnErrorCostsTheSameInAStreamAsWithItsStatus(t *testing.T) {
 			{500, `"type":"server_error","code":null`, true},
 			{400, `"type":"invalid_request_error","code":"tool_use_failed"`, false},
 			{408, `"code":408`, false},
+			{429, `"code":429`, true},
+			{503, `"code":"503"`, true},
 			{502, `"code":502`, false},
+			{520, `"code":520`, false},
+			{524, `"code":"524"`, false},
 			{504, `"type":"timeout_error"`, false},
 		} {
 			failure := `{"message":"The provider's words",` + c.fields + `}`
@@ -60,6 +64,22 @@ func TestAnErrorCostsTheSameInAStreamAsWithItsStatus(t *testing.T) {
 						t.Errorf("of %s the agent is told %s", answer, told)
 					}
 				}
+			}
+		}
+	})
+}
+
+// A count of output shows that the model has worked, though the stream had none of it.
+func TestAnErrorIsNotFreeOnceOutputHasBeenCounted(t *testing.T) {
+	atDesk(t, func(t *testing.T, d *desk) {
+		for dialect, count := range map[*Dialect]string{
+			OpenAI:    `{"choices":[{"delta":{}}],"usage":{"prompt_tokens":9,"completion_tokens":500}}`,
+			Anthropic: `{"type":"message_delta","delta":{},"usage":{"output_tokens":500}}`,
+		} {
+			d.status = 200
+			d.answer = events(phrasesOf[dialect].opening, count, `{"type":"error","error":{"type":"api_error"}}`)
+			if d.call(dialect, `{"model":"m"}`); d.charged != d.held {
+				t.Errorf("%s: charged %d of %d", d.answer, d.charged, d.held)
 			}
 		}
 	})

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/go-json-experiment/json"
@@ -95,9 +96,7 @@ func failureIn(data []byte) *failure {
 
 // unknownOutcomes are the types and codes of the errors that would come with 408, 502 or 504. The model may have gone
 // on behind those.
-var unknownOutcomes = []string{
-	"408", "502", "504", "timeout", "timeout_error", "request_timeout", "gateway_timeout", "bad_gateway",
-}
+var unknownOutcomes = []string{"timeout", "timeout_error", "request_timeout", "gateway_timeout", "bad_gateway"}
 
 // lateCodes are given for what a model has written, of which the answer then shows nothing.
 var lateCodes = []string{"tool_use_failed", "json_validate_failed"}
@@ -108,7 +107,14 @@ func (f *failure) isAmong(names []string) bool {
 
 // turnsAway reports whether an error that came after the status 200 would have been a refusal with a status of its own.
 func (d *Dialect) turnsAway(f *failure) bool {
-	return f != nil && !d.isLate(f) && !f.isAmong(unknownOutcomes)
+	return f != nil && !d.isLate(f) && !f.isAmong(unknownOutcomes) && !f.hasUnknownStatus()
+}
+
+// hasUnknownStatus is for a router, which gives as its code the status that it got.
+func (f *failure) hasUnknownStatus() bool {
+	const lastStatus = 599
+	status, err := strconv.Atoi(fmt.Sprint(f.Code))
+	return err == nil && status <= lastStatus && !refuses(status, true)
 }
 
 // isLate reports whether the provider gives such an error after its model has worked.
@@ -119,15 +125,19 @@ func (d *Dialect) isLate(f *failure) bool {
 
 // isRefusal reports whether a status shows that the model did no billed work. A proxy's 502 or 504 does not: the model may have gone on behind it.
 func isRefusal(status int, body []byte) bool {
+	var answer struct {
+		Error jsontext.Value `json:"error"`
+	}
+	return refuses(status, json.Unmarshal(body, &answer, lenient) == nil && answer.Error != nil)
+}
+
+func refuses(status int, isProvidersOwn bool) bool {
 	const overloaded = 529
 	switch status {
 	case http.StatusRequestTimeout:
 		return false
 	case http.StatusServiceUnavailable, http.StatusInternalServerError, overloaded:
-		var answer struct {
-			Error jsontext.Value `json:"error"`
-		}
-		return json.Unmarshal(body, &answer, lenient) == nil && answer.Error != nil
+		return isProvidersOwn
 	}
 	return status < http.StatusInternalServerError
 }

@@ -19,6 +19,9 @@ The provider that reports a bad tool call as `invalid_request_error` was the rea
 
 Promise 10 holds as far as before: once any output or reasoning has shown, an error costs the whole hold, and a usage is always charged. A server error after reasoning that showed nothing goes uncharged, as it already did with a 500.
 
+An independent check found two errors that this made free, against its own law. A router gives the status that it got as the error's code, and 520 or 524 cost nothing in a stream, but the whole hold as a status. One function now judges both.
+And an error was free after Anthropic's `message_delta` had counted output that the stream never showed.
+
 A free failure reaches the agent unchanged. A charged one is followed by our error, which is the one that OpenAI's SDK throws, so it quotes the provider and no longer says to call again.
 
 ## Tests
