@@ -24,6 +24,9 @@ The reset is not enough alone: a TCP balancer may turn it into a close.
 ## Checked behind nginx
 With its defaults and `gzip on`, a node was killed during `disk save`. The earlier file stayed, both with the new command at a node of 0.3.1 and with the command of 0.3.1 at a new node.
 
+An independent check did the same with security on. The node sends its reset under TLS too, but nginx 1.22 takes that for a clean end: `curl` exited 0 with a cut file in 6 of 6 breaks. With `proxy_http_version 1.1` it failed in 4 of 4, as our commands did without it.
+A killed node can send nothing else, so the manual now gives that setting. The reset protects `curl` and older commands only where the proxy reaches the node without TLS.
+
 ## What is left
 Lines from a node of 0.3 cannot be proved whole, and are taken as before. JSON answers and a watch's events end themselves. The Python client has no download.
 
