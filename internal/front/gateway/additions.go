@@ -43,19 +43,29 @@ func (c *call) addFields() {
 
 // sendWithAdditions is send, and sends again without any addition that the provider refuses.
 func (c *call) sendWithAdditions(ctx context.Context) (response *http.Response, heard bool, err error) {
-	response, heard, err = c.send(ctx)
-	if err != nil || len(c.additions) == 0 ||
-		response.StatusCode != http.StatusBadRequest && response.StatusCode != http.StatusUnprocessableEntity {
-		return response, heard, err
-	}
-	body, _ := readShort(response.Body)
-	response.Body.Close()
-	i := slices.IndexFunc(c.additions, func(a addition) bool { return bytes.Contains(body, []byte(a.refusedBy)) })
-	if i >= 0 && c.readError(response.StatusCode, body).price(c.tokens()).name == refused {
-		c.body = bytes.Replace(c.body, []byte(c.additions[i].field), nil, 1)
+	var guessed *addition // left out after a refusal that spoke of another too, as one that quotes the request does
+	for {
+		response, heard, err = c.send(ctx)
+		if err != nil || len(c.additions) == 0 ||
+			response.StatusCode != http.StatusBadRequest && response.StatusCode != http.StatusUnprocessableEntity {
+			return response, heard, err
+		}
+		body, _ := readShort(response.Body)
+		response.Body.Close()
+		isNamed := func(a addition) bool { return bytes.Contains(body, []byte(a.refusedBy)) }
+		i := slices.IndexFunc(c.additions, isNamed)
+		if i < 0 || c.readError(response.StatusCode, body).price(c.tokens()).name != refused {
+			response.Body = io.NopCloser(bytes.NewReader(body))
+			return response, true, nil
+		}
+		left := c.additions[i]
+		c.body = bytes.Replace(c.body, []byte(left.field), nil, 1)
 		c.additions = slices.Delete(c.additions, i, i+1)
-		return c.sendWithAdditions(ctx)
+		if guessed != nil { // Leaving that out did not help, so it may not have been at fault.
+			c.body = slices.Insert(c.body, len("{"), []byte(guessed.field)...)
+			c.additions, guessed = append(c.additions, *guessed), nil
+		} else if slices.ContainsFunc(c.additions, isNamed) {
+			guessed = &left
+		}
 	}
-	response.Body = io.NopCloser(bytes.NewReader(body))
-	return response, true, nil
 }

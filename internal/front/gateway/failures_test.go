@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -126,6 +127,36 @@ func TestNoCallAsksTheProviderToStoreIt(t *testing.T) {
 			}
 			if w := d.call(OpenAI, `{"model":"m","metadata":{"a":"b"}}`); w.Code/100 != 4 {
 				t.Errorf("%s: its refusal of metadata comes as %d %s", server, w.Code, w.Body)
+			}
+		})
+	}
+}
+
+// A server that quotes the request in its refusal speaks of every addition, whichever it refuses.
+func TestOnlyTheAdditionsThatAServerRefusesAreLeftOut(t *testing.T) {
+	for _, unknown := range [][]string{{"store"}, {"max_tokens"}, {"store", "max_tokens"}} {
+		synctest.Test(t, func(t *testing.T) {
+			model := silent.Start(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				body, _ := io.ReadAll(r.Body)
+				has := func(field string) bool { return strings.Contains(string(body), `"`+field+`"`) }
+				if slices.ContainsFunc(unknown, has) {
+					http.Error(w, `{"error":{"input":`+string(body)+`}}`, http.StatusUnprocessableEntity)
+					return
+				}
+				for _, field := range []string{"store", "max_tokens"} {
+					if !has(field) && !slices.Contains(unknown, field) {
+						t.Errorf("a server that refuses only %s is sent %s", unknown, body)
+					}
+				}
+				io.WriteString(w, `{"id":"answered"}`)
+			}))
+			provider, _ := NewProvider(silent.URL, "key")
+			provider.onLoopback = true
+			d := &desk{}
+			d.Gateway = New(t.Context(), "east/e1", d, memory.NewPool(8<<20), Providers{"openai": provider})
+			model.Attach(d.transport)
+			if w := d.call(OpenAI, `{"model":"m"}`); !strings.Contains(w.Body.String(), "answered") {
+				t.Errorf("one that refuses %s gives %d %s", unknown, w.Code, w.Body)
 			}
 		})
 	}

@@ -9,6 +9,7 @@ Responses was always sent `store: false`. Chat completions passed the field on, 
 - [Gemini's endpoint refuses the field](https://github.com/earendil-works/pi/issues/4891), even as false. Leaving it out for every third party would let a router to OpenAI store by the account's setting. So it is sent, and dropped only if a server other than OpenAI refuses it. The older name of the cap already worked so, and both are now an `addition`.
 
 OpenAI's refusal of `metadata` has the word "store" in it. Behind a router it would have got the field dropped, so a request with `metadata` is never sent without it.
+A server that quotes the request in its refusal seems to refuse both additions. An independent check found that `store` was then left out though only the cap was refused. Now it is put back if leaving it out did not help.
 `prompt_cache_retention` is still passed on. We take a cache of the model's state for something other than a stored call.
 
 ## An error in a stream
