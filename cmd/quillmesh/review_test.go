@@ -33,6 +33,8 @@ func TestReviewingFromTheCommandLine(test *testing.T) {
 	t.says(`"text":"On delivery."`, "comments", "sale", "--json")
 	t.says("", "comment", "sale", "--reply-to", id, "--external", "Agreed.")
 	t.says(`internal until its comment is shared: "Agreed."`, "comments", "sale")
+	t.says("at 45, internal\n", "comments", "sale") // The reply has reopened it.
+	t.says("", "resolve", "sale", id)
 	t.says("", "amend-comment", "sale", id, "--text", "By when?", "--external")
 	t.says("at 45, external, resolved\n  \"By when?\"", "comments", "sale")
 	t.says("", "amend-comment", "sale", id, "--internal")
@@ -49,7 +51,7 @@ func TestReviewingFromTheCommandLine(test *testing.T) {
 	t.says("", "edit", "sale", "--id", "bob:1", "--base", base, "--old", "complain", "--new", "sue")
 	t.says("", "edit", "sale", "--id", "cy:1", "--base", base, "--old", "complain", "--new", "leave")
 	t.says(`"bob" wrote "sue"`, "conflicts", "sale")
-	t.refuses("no file was written", "export", "sale", "sale.docx", "--clean")
+	t.refuses("No file was written", "export", "sale", "sale.docx", "--clean")
 	t.says("nobody has settled", "export", "sale", "sale.docx", "--clean", "--force")
 	listed, _ := t.try("conflicts", "sale")
 	t.says("", "settle", "sale", strings.TrimSuffix(strings.Fields(listed)[6], ","), "sue", "--base", versionNow())
