@@ -9,6 +9,7 @@ Responses was always sent `store: false`. Chat completions passed the field on, 
 - [Gemini's endpoint refuses the field](https://github.com/earendil-works/pi/issues/4891), even as false. Leaving it out for every third party would let a router to OpenAI store by the account's setting. So it is sent, and dropped only if a server other than OpenAI refuses it. The older name of the cap already worked so, and both are now an `addition`.
 
 OpenAI's refusal of `metadata` has the word "store" in it. Behind a router it would have got the field dropped, so a request with `metadata` is never sent without it.
+A server that quotes the request in its refusal seems to refuse both additions. An independent check found that `store` was then left out though only the cap was refused. Now it is put back if leaving it out did not help.
 `prompt_cache_retention` is still passed on. We take a cache of the model's state for something other than a stored call.
 
 ## An error in a stream
@@ -18,6 +19,9 @@ The law is now that, before any output, an error costs what it would with its st
 The provider that reports a bad tool call as `invalid_request_error` was the reason for the old list. Its code is now named, and is charged with a status too.
 
 Promise 10 holds as far as before: once any output or reasoning has shown, an error costs the whole hold, and a usage is always charged. A server error after reasoning that showed nothing goes uncharged, as it already did with a 500.
+
+An independent check found two errors that this made free, against its own law. A router gives the status that it got as the error's code, and 520 or 524 cost nothing in a stream, but the whole hold as a status. One function now judges both.
+And an error was free after Anthropic's `message_delta` had counted output that the stream never showed.
 
 A free failure reaches the agent unchanged. A charged one is followed by our error, which is the one that OpenAI's SDK throws, so it quotes the provider and no longer says to call again.
 
