@@ -25,20 +25,26 @@ A word that was replaced by another ("30" by "45") was never listed if the forma
 
 The last run had 59,998 rounds. 7,171 lost some formatting and all were listed, 5,013 rounds got their item from a check, and 293 (0.5%) were listed though no word that was left lacked anything. Concurrent typing lists nothing.
 
+## A cut and a later paste
+
+In the editor a move is usually two edits, and the paste may have seen everything: only its clipboard is old. The earlier fix followed that for a whole line with an ID. Now a race that only deleted formatted words leaves a register with the passage, and that is listed whenever it is in the text again. A node of 0.3 does not show this item.
+Giving the paste the formatting was not possible, since the editor's slice does not name its version.
+
 ## Tests
 
 | | fails without |
 | --- | --- |
 | `TestFormattingThatRacedIsKeptOrListed` (stories) | the list; the register that keeps a late site from listing again what was confirmed |
+| `TestFormattingThatRacedWithACutIsListedOnceItsWordsArePasted` | the register of a cut |
 | `TestFormattingThatRacedIsKeptOrListedUnderFaults` (simulator; 300 seeds once, with 16,354 listed words) | the note of a race; its place in the record; the watermark's wait |
 | `TestARaceIsListedWhateverComesBetween`: a crash of all sites, a lost site, a long cut, three snapshots, three handoffs | the note; the record; the wait of a read |
 | `TestFormattingThatTwoSitesRacedForIsListed` (real processes, with a cut) | the note |
 
-The two marked tests have no replica, so they now make the check themselves.
+That last one also runs with both edits taken by nodes of 0.3.1, and only the third site on this build. The two marked tests have no replica, so they now make the check themselves.
 
 ## What is left
 
-- Only one edit counts as a rewrite or a move. A plain deletion and a later insertion are still neither, unless the formatting comes after both.
+- A cut of one or two words within a line, or of words that the text also has elsewhere, is not followed to a later paste. Nor is a paste that changes them, or words that are deleted and then typed anew, unless the formatting comes after both edits.
 - Words that leave their line's end behind leave its style, whoever has seen what. That is not listed, unless the rule for plain edits would have carried it.
 - The search for moved words covers the first 1,000 formatted stretches of one race. Rewrites in place have no bound.
 - If all three sites run 0.3 when they apply the two edits, nobody checks. A node of 0.3 also drops the races of a record that it saves.

@@ -148,9 +148,14 @@ func ListWordsOnly(p *sheet.Plan, at int, words string) {
 // formattingToCheck has an item on each such line. One that was moved, and that can no longer be told, is loose.
 func (d *Document) formattingToCheck() (items []Item) {
 	var lines map[string]sheet.Paragraph
+	cuts := map[string]string{}
 	for key, values := range d.Sheet.AllRivalValues(FormattingPrefix) {
 		move := racedMove(values)
 		if move == "" {
+			continue
+		}
+		if extentIn(move).wording == cutWording {
+			cuts[key] = move
 			continue
 		}
 		line, found := d.Find(sheet.ID(key[len(FormattingPrefix):]))
@@ -175,5 +180,5 @@ func (d *Document) formattingToCheck() (items []Item) {
 			items = append(items, it)
 		}
 	}
-	return items
+	return append(items, d.pastedToCheck(cuts)...)
 }

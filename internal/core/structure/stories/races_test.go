@@ -243,3 +243,35 @@ func hasJoined(now, before string, words []string) bool {
 	}
 	return false
 }
+
+// The clipboard is from before the formatting, and the paste has seen everything.
+func TestFormattingThatRacedWithACutIsListedOnceItsWordsArePasted(t *testing.T) {
+	for seed := range uint64(100) {
+		r := startRacing(seed)
+		if seed%2 == 0 { // The lines get IDs.
+			r.operate(0, r.Docs[0].Version(), operation.Request{Operations: []op{{Op: "paragraph", To: 179, Set: look{"align": "center"}}}})
+			r.Sync()
+		}
+		base, words, line := r.Docs[0].Version(), r.Text(0), r.Sheet(0).ParagraphAt(r.IntN(140))
+		from, to := line.From, anyOf(r.Rand, line.To+1, line.From+len("w001x w002x w003x "))
+		format := op{Op: "format", From: from + 6, To: from + 11, Set: look{"bold": true}}
+		if seed%4 == 1 && to > line.To {
+			format = op{Op: "paragraph", From: from, To: from, Set: look{"align": "right"}}
+		}
+		r.operate(0, base, operation.Request{Operations: []op{format}})
+		r.operate(1, base, operation.Request{Patches: []operation.Patch{{At: from, Delete: to - from, Cut: true}}})
+		r.Sync()
+		if r.list(r.anySite()); len(r.listed(0)) > 0 {
+			t.Errorf("seed %d: words that are gone are listed: %+v", seed, r.listed(0))
+		}
+		clipboard := operation.SliceOf(stored.At(r.Docs[1].Freeze(), base).ForSlices(), "", from, to)
+		r.operate(1, r.Docs[1].Version(), operation.Request{Patches: []operation.Patch{{At: r.Sheet(1).Len(), Slice: &clipboard}}})
+		r.Sync()
+		if items := r.listed(0); len(items) != 1 || !strings.Contains(items[0].Text, words[from+6:from+11]) {
+			t.Errorf("seed %d: after the paste the items are %+v", seed, items)
+		}
+		if r.confirmAll(); len(r.listed(0)) > 0 {
+			t.Errorf("seed %d: it cannot be confirmed", seed)
+		}
+	}
+}

@@ -1,0 +1,62 @@
+package read
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
+	"quillmesh.dev/quillmesh/internal/core/text"
+)
+
+// Words that were cut while somebody formatted them may be pasted at any time, from a clipboard that lacks that.
+// So a register keeps the passage, which is listed whenever it is in the text again.
+
+const (
+	cutWording     = "cut" // of such a register's extent
+	longestPassage = 200
+	fewestCut      = 3   // words, unless they are a whole line. Fewer would soon be typed by chance
+	mostSought     = 500 // passages, each in the whole text. Any more are listed at once
+)
+
+// CutPassage gives what a patch deletes of a line, if that is enough to know it by when it is pasted.
+func CutPassage(base *sheet.Sheet, line sheet.Paragraph, p text.Patch) string {
+	from, to := max(line.From, p.At), min(line.To, p.At+p.Delete)
+	passage := strings.TrimSpace(base.Text(from, min(to, from+longestPassage)))
+	if p.Insert != "" || to-from < line.To-line.From && len(strings.Fields(passage)) < fewestCut {
+		return ""
+	}
+	return passage
+}
+
+// NoteCut adds the register for one.
+func NoteCut(values map[string]string, passage string) {
+	key := FormattingPrefix + "-cut-" + vocab.Fingerprint(passage)
+	values[key] = raced + cut + extent{wording: cutWording}.String() + "\n" + passage
+}
+
+// IsLineListed reports whether a sheet lists a line of an earlier one, or will once that line is back.
+func IsLineListed(s, base *sheet.Sheet, line sheet.Paragraph) bool {
+	return IsListed(s, looksKey(base, line))
+}
+
+// pastedToCheck is given such registers, by their keys.
+func (d *Document) pastedToCheck(cuts map[string]string) (items []Item) {
+	if len(cuts) == 0 {
+		return nil
+	}
+	whole := d.Sheet.Text(0, d.Sheet.Len())
+	for i, key := range slices.Sorted(maps.Keys(cuts)) {
+		passage := cuts[key][strings.LastIndex(cuts[key], "\n")+1:]
+		it := Item{ID: key, Kind: Formatting, State: sheet.Loose.String(), Text: passage, Reason: Unseen}
+		if i >= mostSought {
+			items = append(items, it)
+		} else if before, _, found := strings.Cut(whole, passage); found {
+			from := utf8.RuneCountInString(before)
+			items = append(items, d.itemOn(from, from+utf8.RuneCountInString(passage), it))
+		}
+	}
+	return items
+}
