@@ -73,7 +73,7 @@ func (s *Service) plan(c *call, d *document.Document, edit *Edit, base mesh.Vect
 	if c.planning.begun = true; edit.IsPlanned {
 		return true
 	}
-	if c.planning.accepts == nil {
+	if !c.planning.statesStructure() {
 		c.planning.reformatted = stored.ReformattedUnder(t, base, edit.Patches)
 	}
 	if c.planning.reformatted == nil && !c.planning.isNeeded(t, base, edit) {

@@ -41,6 +41,25 @@ func TestFormattingThatARewriteHadNotSeenIsKeptOrListed(t *testing.T) {
 	}
 }
 
+func TestAGuardedRewriteKeepsTheFormattingOfTheWordsThatItReplaces(t *testing.T) {
+	t.Parallel()
+	d := startQuickSites(t).of(t)[0].newPlainCap("guarded")
+	d.send("/structure", "ann:2", d.base, `"operations":[{"op":"format","from":29,"to":31,"set":{"bold":true}}]`, 200)
+	d.send("/replace", "bot:1", d.base, `"old":"due in 30 days.","new":"due in 45 days.","mode":"if_unchanged"`, 200)
+	d.want("GET "+d.path+"/structure?fresh=true", "", 200, "45 days", `"runs":[{"from":29,"to":31,"format":{"bold":true}}]`)
+	d.want("GET "+d.path+"/to-check", "", 200, `"items":[]`)
+}
+
+func TestARestoreTakesLostFormattingOffTheList(t *testing.T) {
+	t.Parallel()
+	d := startQuickSites(t).of(t)[0].newPlainCap("restored")
+	d.send("/edits", "bot:1", d.base, rewriteCap, 200)
+	now := d.send("/structure", "ann:2", d.base, raiseSix, 200)
+	d.want("GET "+d.path+"/to-check", "", 200, `"reason":"unseen"`)
+	d.send("/restore", "ann:3", now, fmt.Sprintf(`"version":%q`, d.base), 200)
+	d.want("GET "+d.path+"/to-check", "", 200, `"items":[]`)
+}
+
 func TestWhatAPersonRemovedIsListedIfItComesBackWithItsWords(t *testing.T) {
 	t.Parallel()
 	r := startQuickSites(t).of(t)[0]

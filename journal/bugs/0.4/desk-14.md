@@ -30,6 +30,12 @@ The last run had 59,998 rounds. 7,171 lost some formatting and all were listed, 
 In the editor a move is usually two edits, and the paste may have seen everything: only its clipboard is old. The earlier fix followed that for a whole line with an ID. Now a race that only deleted formatted words leaves a register with the passage, and that is listed whenever it is in the text again. A node of 0.3 does not show this item.
 Giving the paste the formatting was not possible, since the editor's slice does not name its version.
 
+## What the test of reverts found
+
+`TestARevertAndARestoreGiveBackTheWholeDocument` began to fail, with an item that outlasted a revert. The item was right: a guarded rewrite had lost formatting at one site, though the known issue said that it kept it. Its guard looks only at words, and it is applied on its own base. It now takes over what its site has seen, as a merged edit does (`TestAGuardedRewriteKeepsTheFormattingOfTheWordsThatItReplaces`).
+More seeds showed that a restore left such items too, as it had before. It now ends them (`TestARestoreTakesLostFormattingOffTheList`). Both tests fail without their fixes.
+They also showed needless items where formatting began inside a word, since its one letter was found all over the new text. The search now wants the whole word.
+
 ## Tests
 
 | | fails without |
@@ -46,5 +52,6 @@ That last one also runs with both edits taken by nodes of 0.3.1, and only the th
 
 - A cut of one or two words within a line, or of words that the text also has elsewhere, is not followed to a later paste. Nor is a paste that changes them, or words that are deleted and then typed anew, unless the formatting comes after both edits.
 - Words that leave their line's end behind leave its style, whoever has seen what. That is not listed, unless the rule for plain edits would have carried it.
+- An item does not know which edits raced. So it outlasts a revert of both, until it is confirmed.
 - The search for moved words covers the first 1,000 formatted stretches of one race. Rewrites in place have no bound.
 - If all three sites run 0.3 when they apply the two edits, nobody checks. A node of 0.3 also drops the races of a record that it saves.

@@ -80,9 +80,9 @@ func (c comparison) checkWords(stretches []sheet.Span) (doubtful []sheet.Span) {
 	written := c.readWritten()
 	for i, stretch := range stretches {
 		at, words := c.deletedOf(stretch)
-		if words != "" && written.lacks(stretch.Look) {
-			read.NoteLost(c.lost, c.base, at, words)
-		} else if words != "" && (i >= mostSearched || !written.hasCarried(words, stretch.Look)) {
+		if len(words) > 0 && written.lacks(stretch.Look) {
+			read.NoteLost(c.lost, c.base, at, quoteOf(words))
+		} else if len(words) > 0 && (i >= mostSearched || !written.hasCarried(words, stretch.Look)) {
 			doubtful = append(doubtful, stretch)
 		}
 	}
@@ -153,17 +153,35 @@ func deleting(patches []text.Patch, from, to int) (found []text.Patch) {
 	return found
 }
 
+// A word is one of which at least a part was both formatted and deleted.
+type word struct{ part, whole string }
+
 // deletedOf gives the words that the patches delete of a stretch, and where the first are.
-func (c comparison) deletedOf(stretch sheet.Span) (at int, words string) {
-	var all []string
+func (c comparison) deletedOf(stretch sheet.Span) (at int, words []word) {
 	for _, p := range deleting(c.patches, stretch.From, stretch.To) {
-		from := max(p.At, stretch.From)
-		if all == nil {
+		from, to := max(p.At, stretch.From), min(p.At+p.Delete, stretch.To)
+		deleted := c.base.Text(from, to)
+		parts := strings.Fields(deleted)
+		if len(parts) == 0 {
+			continue
+		}
+		from += utf8.RuneCountInString(deleted[:strings.Index(deleted, parts[0])])
+		if words == nil {
 			at = from
 		}
-		all = append(all, strings.Fields(c.base.Text(from, min(p.At+p.Delete, stretch.To)))...)
+		for i, whole := range read.WholeWords(c.base, from, from+utf8.RuneCountInString(strings.TrimSpace(deleted))) {
+			words = append(words, word{parts[i], whole})
+		}
 	}
-	return at, strings.Join(all, " ")
+	return at, words
+}
+
+func quoteOf(words []word) string {
+	parts := make([]string, len(words))
+	for i, w := range words {
+		parts[i] = w.part
+	}
+	return strings.Join(parts, " ")
 }
 
 // written is all that some patches inserted.
@@ -208,13 +226,12 @@ func (w *written) lacks(changes text.Look) bool {
 	return false
 }
 
-// hasCarried reports whether each of some words that is written again is so with some changes, at least once.
-func (w *written) hasCarried(words string, changes text.Look) bool {
-	all := strings.Fields(words)
-	isBare := func(word string) bool {
-		return !strings.Contains(w.with(changes), word) && strings.Contains(w.with(""), word)
+// hasCarried is false if the first or the last of some words is written again, and never with some changes.
+func (w *written) hasCarried(words []word, changes text.Look) bool {
+	isBare := func(x word) bool {
+		return !strings.Contains(w.with(changes), x.part) && strings.Contains(w.with(""), x.whole)
 	}
-	return !isBare(all[0]) && !isBare(all[len(all)-1])
+	return !isBare(words[0]) && !isBare(words[len(words)-1])
 }
 
 // with gives the words that have some changes, and a line feed in the place of any others.

@@ -50,6 +50,15 @@ func NoteLost(values map[string]string, base *sheet.Sheet, at int, words string)
 // IsListed reports whether the register with a key has an item on the list.
 func IsListed(s *sheet.Sheet, key string) bool { return racedMove(s.RivalValues(key)) != "" }
 
+// ForgetRaces is for a plan that restores an earlier sheet, which lacks no formatting that was lost since.
+func ForgetRaces(p *sheet.Plan, then *sheet.Sheet) {
+	for key, values := range p.Base().AllRivalValues(FormattingPrefix) {
+		if racedMove(values) != "" && !IsListed(then, key) {
+			p.SetValue(key, "")
+		}
+	}
+}
+
 // RecordSplits is for the plan of a plain edit, and reports whether it has changed that.
 // If it splits a line that has got its first style since the base, the last part has that too, and no concurrent edit can take it away.
 func RecordSplits(p *sheet.Plan) bool {
@@ -102,15 +111,20 @@ func (r *rewriting) areWholeWords(from, to int) bool {
 	return !isWithin(from) && !isWithin(to)
 }
 
+// WholeWords gives the words of some characters, with the rest of those in which they begin and end.
+func WholeWords(s *sheet.Sheet, from, to int) []string {
+	before, behind := s.Text(max(0, from-longestMoved), from), s.Text(to, to+longestMoved)
+	before, behind = before[len(strings.TrimRightFunc(before, isInWord)):], behind[:len(behind)-len(strings.TrimLeftFunc(behind, isInWord))]
+	return strings.Fields(before + s.Text(from, to) + behind)
+}
+
 // mayHaveMoved reports whether any patch writes the whole word in which some characters that one deleted begin, or that in which they end.
 // What is written strictly inside the range that is reached does not count.
 func (r *rewriting) mayHaveMoved(from, to int, reached sheet.Span) bool {
 	if r.searches++; r.searches > mostCompared {
 		return false
 	}
-	before, behind := r.base.Text(max(0, from-longestMoved), from), r.base.Text(to, to+longestMoved)
-	before, behind = before[len(strings.TrimRightFunc(before, isInWord)):], behind[:len(behind)-len(strings.TrimLeftFunc(behind, isInWord))]
-	all := strings.Fields(before + r.base.Text(from, to) + behind)
+	all := WholeWords(r.base, from, to)
 	if len(all) == 0 {
 		return false
 	}

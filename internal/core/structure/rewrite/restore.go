@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/structure/read"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
 )
@@ -14,6 +15,7 @@ import (
 func Restore(p *sheet.Plan, then *sheet.Sheet, patches []text.Patch) {
 	p.Restore(then, patches)
 	vocab.ForgetVerdicts(p, then)
+	read.ForgetRaces(p, then)
 	for id, present := range p.Base().Contents() {
 		if earlier := p.Content(id); present.Get(vocab.RepliedKey) != "" && earlier != present {
 			held := changesIn(earlier)
