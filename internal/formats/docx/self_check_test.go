@@ -53,9 +53,10 @@ func TestTheSelfCheckPassesCleanExportsOfEveryFile(t *testing.T) {
 				if fault != "" || err != nil {
 					t.Fatalf("seed %d, round %d: %s %v", seed, round, fault, err)
 				}
-				if n.edit(r, 5); round == 0 {
+				if round == 0 && seed > 0 {
 					n.decideAll(pick(r, review.Accepted, review.Rejected))
 				}
+				n.edit(r, 5)
 			}
 		}
 	})

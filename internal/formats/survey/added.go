@@ -101,7 +101,9 @@ func (c *comparer) compareAdded() {
 					continue
 				}
 				for _, key := range lostFrom(subject, added, s.where) {
-					c.note(key, none, added, s.where, span, subject == ofParagraph)
+					if subject != ofRun || s.where == "body" || !c.wasInField(key, h.Old, s) {
+						c.note(key, none, added, s.where, span, subject == ofParagraph)
+					}
 				}
 			}
 		}

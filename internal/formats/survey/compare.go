@@ -101,6 +101,8 @@ func (c *comparer) compareKept(was, is *setting, same collate.Span, kept collate
 			continue
 		case (subject == ofParagraph || subject == ofObject && is.of[ofParagraph] != nil) && !c.isSameParagraph(same, kept):
 			continue
+		case subject == ofParagraph && c.isOnlySectionBreak(was, is):
+			continue
 		case subject == ofCell && cmp.Or(was.of[ofRow], none).basis != cmp.Or(is.of[ofRow], none).basis: // Its row has gained or lost a cell.
 			continue
 		}

@@ -26,6 +26,8 @@ type facts struct {
 	may        map[[2]string]bool // the values that a table's style gives some of its cells
 	words      int                // the bytes of a field's result
 	from       int                // where that begins
+
+	endsSection bool // of a paragraph
 }
 
 // set lays the children of an element over what is there.
@@ -180,6 +182,7 @@ func (f *File) factsOfRun(rPr *ooxml.Node, p place) *facts {
 func (f *File) factsOfParagraph(pPr *ooxml.Node, p place) *facts {
 	return f.once("paragraph", pPr, p, func(made *facts) {
 		v := made.values
+		made.endsSection = pPr.Child("sectPr") != nil
 		v.set("", f.defaults.Child("pPrDefault").Child("pPr"))
 		if p.tableStyle != "" {
 			f.inherit(v, "table", p.tableStyle, "pPr")

@@ -2,12 +2,14 @@ package survey
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"regexp"
 	"strconv"
 	"strings"
 	"unicode"
 
+	"quillmesh.dev/quillmesh/internal/formats/collate"
 	"quillmesh.dev/quillmesh/internal/ooxml"
 )
 
@@ -138,6 +140,21 @@ func (c *comparer) isFromSaving(subject int, key string, old, new *facts) bool {
 	isSupplied := (first == "pgSz" || first == "pgMar") && old.values[first+" w"]+old.values[first+" left"] == "" // The sent file left it to the editor.
 	isSpelledOut := key == "fillColours" && len(was) != len(is)                                                   // It has written out the colours that had names.
 	return isSpelledOut || key == "covering" && b < a || isFitted || isSupplied || rewritten.MatchString(key) || old.may[[2]string{key, is}]
+}
+
+// isOnlySectionBreak is true of an empty paragraph that ends a section. LibreOffice keeps the break, and writes a new paragraph for it.
+func (c *comparer) isOnlySectionBreak(was, is *setting) bool {
+	isOne := func(s *setting) bool { return s.of[ofParagraph].endsSection && s.of[ofObject] != nil }
+	return c.old.editor != c.new.editor && isOne(was) && isOne(is)
+}
+
+// wasInField reports whether the words that new ones replace, in the same field, had a fact too. An editor writes a page's number anew.
+func (c *comparer) wasInField(key string, replaced collate.Span, is *setting) bool {
+	for was := range c.old.within(replaced) {
+		old, new := was.of[ofField], is.of[ofField]
+		return old != nil && new != nil && maps.Equal(old.values, new.values) && cmp.Or(was.of[ofRun], none).values[key] == is.of[ofRun].values[key]
+	}
+	return false
 }
 
 // movesNothing is true of the tab stops of a paragraph without a tab, and of one at the margin. Another editor writes those in its own way.
