@@ -200,14 +200,15 @@ type CommentsAnswer struct {
 }
 
 type Conflict struct {
-	Before   *string           `json:"before,omitzero"` // the whole range as it read before any side wrote, unless the conflict is crowded
-	Cut      bool              `json:"cut,omitzero"`    // words may be missing from original, a rival or a wording, so do not settle with those
-	From     int               `json:"from"`
-	ID       string            `json:"id"`
-	Original string            `json:"original"` // the words that the rivals deleted, with an ellipsis between pieces
-	Rivals   []Rival           `json:"rivals"`   // the latest 20 edits, earliest first, with what each inserted
-	To       int               `json:"to"`
-	Wordings []ConflictWording `json:"wordings"` // the whole range as it would read had only one side written, for each of the latest 20 sides
+	Before    *string           `json:"before,omitzero"` // the whole range as it read before any side wrote, unless the conflict is crowded
+	Cut       bool              `json:"cut,omitzero"`    // words may be missing from original, a rival or a wording, so do not settle with those
+	From      int               `json:"from"`
+	ID        string            `json:"id"`
+	Original  string            `json:"original"` // the words that the rivals deleted, with an ellipsis between pieces
+	Rivals    []Rival           `json:"rivals"`   // the latest 20 edits, earliest first, with what each inserted
+	To        int               `json:"to"`
+	Wordings  []ConflictWording `json:"wordings"`            // the whole range as it would read had only one side written, for each of the latest 20 sides
+	WordsOnly bool              `json:"words_only,omitzero"` // only with check_structure: the original's formatting and cells are no longer known, so a settlement brings back only its words, and lists them to check
 }
 
 type ConflictWording struct {
@@ -1299,7 +1300,8 @@ type Thread struct {
 	Revision   int       `json:"revision"` // how often its author has changed it
 	Text       string    `json:"text"`
 	Time       time.Time `json:"time"`
-	To         int       `json:"to"` // equal to from once its words are gone
+	To         int       `json:"to"`              // equal to from once its words are gone
+	Unsure     bool      `json:"unsure,omitzero"` // its range is a guess: it is from before 0.3, and may be on other words, or empty though some of its own are left
 }
 
 type TitleAnswer struct {
