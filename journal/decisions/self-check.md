@@ -30,6 +30,7 @@ A fault is 409 `unsettled`, with the paragraph. A reply accepts all its suggesti
 | an import of 0.3 with words in several forms | It must be read as that import did. | the check |
 
 **Refusals.** Of 27 real files, each as theirs and as ours over two rounds, it refused none of 108 clean exports and 108 turns, and none of 106 replies had its notice.
+Of the 9,989 turns of those 2,000 deals it refused two, and it gave two replies a notice. Those are the four alarms above, and their seeds pass now.
 
 **Cost.** Three nodes on four cores of a crowded machine, on 3 million characters with 2,000 changes each way. Each figure is the range of three runs before and after, in seconds.
 

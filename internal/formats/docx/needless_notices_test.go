@@ -45,3 +45,23 @@ func TestWhatTheyRejectOfOursComesBackWithItsFormatting(t *testing.T) {
 	n.wantTakenOver(keptTogether, 1)
 	n.wantTakenOver("Courier", 0)
 }
+
+func TestAnotherEditorMayWriteASectionBreakAnew(t *testing.T) {
+	body := func(properties string) string {
+		return para(plain("Fees.")) + para(wrapped("pPr", properties+"<w:sectPr/>")) + laterClauses
+	}
+	for editor, notices := range map[string]int{"Word": 1, "LibreOffice": 0} {
+		n := exchange(t, savedBy(t, "Word", body(`<w:spacing w:line="276"/>`)), savedBy(t, editor, body("")))
+		n.want("the notices of a file from "+editor, len(n.changes()), notices)
+	}
+}
+
+func TestAPagesNewNumberIsNoNoticeUnlessItLooksOtherwise(t *testing.T) {
+	file := func(size, number string) []byte {
+		return fileWithHeader(t, "footer", "default", para(field("PAGE", styledRun(valued("sz", size), number))), "")
+	}
+	for size, notices := range map[string]int{"32": 0, "2": 1} {
+		n := exchange(t, file("32", "2"), file(size, "1"))
+		n.want("the notices for the size "+size, len(n.changes()), notices)
+	}
+}
