@@ -10,6 +10,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure/rewrite"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
@@ -45,7 +46,9 @@ func (u Undoing) Plan(p *sheet.Plan) (*sheet.Plan, error) {
 	case len(needed) > maxPlaces:
 		return nil, ErrTooMuch
 	case len(needed) < len(all): // Those places read as they did, but may not look so.
-		return p.Along(needed), nil
+		if p = p.Along(needed); len(needed) == 0 {
+			p.Lift(vocab.PinPrefix) // A suggestion moves only with words, so these would be proposed again after each revert.
+		}
 	}
 	return p, nil
 }
