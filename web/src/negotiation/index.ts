@@ -151,6 +151,7 @@ export class NegotiationTools {
     tell(`${file.name} answers ${nameOf(turns, turn)}${age}. It has ${describe(received)}. ${received.warning ?? ""}`.trim());
     void this.refresh();
     if (received.suggestions + received.comments === 0) return;
+    this.editor.view.noteOtherStep({ what: "take in their answer" });
     await this.untilViewHasMore(turns);
     await this.review.begin();
   }
