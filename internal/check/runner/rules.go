@@ -6,7 +6,7 @@ import (
 )
 
 // This file declares how each test runs. A test that it does not mention runs with the race detector, on shared cores;
-// or, if it is long, without the detector, on quiet cores.
+// or, if it is long, without the detector, on quiet cores unless its package only computes.
 
 // lane is how many cores a job's processes believe that they have. Some code takes other paths on fewer.
 const lane = 8
@@ -63,6 +63,9 @@ var declared = []rule{
 	// Long tests that judge only answers.
 	these(shared(1, 6), `^plain internal/check/conformance .*(GivenUp|AnEmptyRevert|ARepeatedDecision|TooOld)`,
 		`ShutOutUserStaysOut`, `ADocumentLoadsFromADiskOfAnEarlierBuild`),
+	these(shared(1, 6), `^plain internal/check/conformance .*(RenamedRetr|ARetryUnderAnotherRealName|AReplaceThatHasBecomeAmbiguous)`,
+		`^plain internal/check/conformance .*(ASettlementAfterExpiry|WordingsOutlastExpiry|TheRetryOfAnOutdatedSuggestion)`,
+		`FormattingThatRacedAtSitesOfTheLastRelease`, `ErasedTextLeavesAStoreThatWasSetAsideThough`),
 	these(shared(2, 6), `^plain internal/check/conformance .*(AfterAnUpgrade|AnUpgradeKeeps|ChangesOfFormat8|AnOldSuggestionConflictsOnly|ConvertedCopies)`),
 
 	// Short tests whose clusters are under load.
@@ -71,7 +74,7 @@ var declared = []rule{
 	these(shared(1.25, 1), `^web/browser/`),
 
 	// These use every core that they can get.
-	these(computes(4), `^\w+ internal/check/(sim|model) `, `^lint$`),
+	these(computes(4), `^\w+ internal/check/(sim|model) `, `^lint$`, `^\w+ internal/core/text Test(AgreesWithModel|BatchesAgreeWithApply)$`),
 }
 
 func needOf(t test, clustered, long bool) need {
@@ -79,10 +82,10 @@ func needOf(t test, clustered, long bool) need {
 	switch {
 	case long && clustered:
 		usual = quiet(4)
-	case long:
-		usual = quiet(2)
 	case onlyComputes(t.dir):
 		usual = computing
+	case long:
+		usual = quiet(2)
 	}
 	return declaredNeed(t.String(), usual)
 }
