@@ -26,7 +26,7 @@ It checked the fixes of N12 to N19 and N21, the 428 for lifting a legal hold, an
 | Comments | through the API, MCP, the commands and Chromium; replies, a revoked agent, and the firm's copy imported again | As the contract says |
 | MCP batches | 8 bad messages, before and after a write | The write was applied only if its answer was given |
 | Lifting a legal hold | no ETag, `*`, a weak one and a late one; the command of 0.3.1 | As the contract says |
-| Rights | 51,217 checks of every route, with the printout, for 48 callers, through restarts, a cut and a refill | No wrong answer. The table is that of 0.3.1, with one more row |
+| Rights | 51,217 checks of every route, with the printout, for 48 callers, through restarts, a cut and a refill | No wrong answer, nor from 0.3.1 in 50,833. The table is that of 0.3.1, with one more row |
 | Lists of holds and documents | six callers at six nodes, with one node of each site upgraded, and then all | The same as before the upgrade. A wall raised at either build held at all six |
 
 ## Left as it is
