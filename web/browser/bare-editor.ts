@@ -1,7 +1,7 @@
 // The editor's undo, formatting and saving, on a real cluster but with no page: nothing is drawn, and no key is read.
 
 import { type Client, Session } from "../src/client";
-import { newWriter, pause } from "../src/client/client";
+import { newTypist, pause } from "../src/client/client";
 import { EditorContext } from "../src/editor/context";
 import { Formatter } from "../src/structure/formatter";
 import { Looks } from "../src/structure/looks";
@@ -113,7 +113,7 @@ class BareView {
 }
 
 export async function openBare(client: Client, doc: string) {
-  const session: Session = new Session(client, doc, new Sync(newWriter("ada"), await client.read(doc, { fresh: true })), {
+  const session: Session = new Session(client, doc, new Sync(newTypist("ada"), await client.read(doc, { fresh: true })), {
     show: (changes) => changes.length > 0 && view.show(changes),
     startOver: () => notices.push("The view started over."),
     keep() {},

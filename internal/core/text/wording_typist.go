@@ -5,12 +5,13 @@ import (
 	"strings"
 )
 
-// A typist is a writer whose edits are one person's keys, in order. When that person has not read another's change, the editor
-// sends what they replace on the version before it. That version can lack the person's own latest keys, and none may exist
-// that has those and lacks the other's. So the bases cannot say that these edits are one side, and their IDs do.
+// A typist is a writer whose edits are one person's keys, in order. When that person has not read another's change,
+// the editor sends what they replace on the version before it. That version can lack the person's own latest keys,
+// and there may be none that has those and lacks the other's. So the bases cannot say that these edits are one side,
+// and their IDs do.
 
-// typistMark begins the part of an ID that names a typist, as in "ada/keys/7f3k/9d2x:12". A page that takes up the draft of
-// an earlier one changes only the last part.
+// typistMark comes before the part of an ID that names a typist, as in "ada/keys/7f3k/9d2x:12". A page that takes up
+// the draft of an earlier one changes only the last part.
 const typistMark = "/keys/"
 
 // typists has an entry for each rival of a conflict, which is empty unless it is a typist's.

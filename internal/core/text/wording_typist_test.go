@@ -6,7 +6,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
-// Ann's first Backspace is on its way when Bob's "45" arrives. Her second is sent on the old base, which lacks her first.
+// Ann's first Backspace is on its way when Bob's "45" arrives. Her second is sent on a base that lacks both.
 func TestATypistsEditsAreOneSideWhateverTheirBases(t *testing.T) {
 	for _, c := range []struct{ name, first, second, want string }{
 		{"one page", "ann/keys/a/p:1", "ann/keys/a/p:over1", "30 [{ann 60} {bob 45}]"},

@@ -56,6 +56,11 @@ Seventeen ways, each against each, with three pairs of wordings. Of a sample of 
 
 ## What is left
 
+In the end, none of 240,080 races broke the law: the whole grid of ways, delays and speeds, and 32,000 with uneven keys. 154,390 of those were over just the same letters.
+
+In 10 of those, each found the other's new words between the cursor and the old ones. It takes someone who types first and then presses Delete, and the other's words or a rival's space landing just there.
+Both are told, and the conflict is listed, but the old word stays beside it. The races excuse that case by name. To mend it, a key would have to delete a character that is not beside the cursor, and promise 7 is checked by just that rule.
+
 If one retypes only a part of the other's words, there is one conflict and nothing is lost, but a wording is not always the whole of what was meant.
 A letter that one had deleted before their changes met belongs to no rival, and the cluster [cannot know it](../../decisions/exact-wordings.md#bystanders) for sure. It stays deleted in both wordings, as any uncontested edit does.
 Against a real node that was 17 of 436 such races within one word. It was far more where the other typed first and deleted after, since those words lie outside the conflict.

@@ -78,7 +78,8 @@ export class Run {
     this.stretch.drop(({ is }) => is === "edge");
     if (!this.stretch.cover({ from, to })) return;
     // A double click on a word that has just gone selects the spaces that were around it.
-    this.hasMissed = to - from === 2 && first + last === "  " && isGhost(this.cells[this.stretch.indexAfter(from + 1)]);
+    const between = this.cells.slice(this.stretch.indexAfter(Math.min(from + 1, to)), this.stretch.indexAfter(to));
+    this.hasMissed = to - from === 2 && first + last === "  " && between.some(isGhost);
     const [low, high] =
       from === to || this.hasMissed ? this.aroundCursor((from + to) / 2) : [this.edgeOf(from, -1, first), this.edgeOf(to, 1, last)];
     this.cells.splice(high, 0, this.end);

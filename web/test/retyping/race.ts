@@ -40,6 +40,8 @@ export interface Result {
   conflicts: Listed[];
   /** Whether someone chose their words by a click, when they had had time to see the other's. They then mean what they saw. */
   hadSeen: boolean;
+  /** Each found the other's new words between the cursor and the old ones, which therefore stay: see the limits in docs/editor.md. */
+  areBothStopped: boolean;
   /** The edits that were only sent to make a conflict. */
   rivals: number;
 }
@@ -90,7 +92,8 @@ export async function runRace({ linkMs, entrants }: Race, venue: Venue, log: (li
   const hadSeen = entrants.some(
     ({ way, startMs, keyMs }, i) => way === "double-click" && startMs + keyMs[0] - pages[i].typist.disturbedAt >= reactionMs,
   );
-  return { text, conflicts: await venue.conflicts(), hadSeen, rivals: [...sent].filter(({ exact }) => exact).length };
+  const areBothStopped = pages.every(({ typist }) => typist.stoppedAt?.includes(entrants[0].old));
+  return { text, conflicts: await venue.conflicts(), hadSeen, areBothStopped, rivals: [...sent].filter(({ exact }) => exact).length };
 }
 
 const replaced = (text: string, { from, to }: Pick<Plan, "from" | "to">, words: string) => text.slice(0, from) + words + text.slice(to);
@@ -99,7 +102,7 @@ const replaced = (text: string, { from, to }: Pick<Plan, "from" | "to">, words: 
  * Says how a result breaks the law. Two people who replace the same letters get one conflict, with just the wordings that they meant.
  * If one replaces only some of the other's letters, the conflict may leave out a part that only one of them changed.
  */
-export function breachOf({ text: was, entrants }: Race, { text, conflicts, hadSeen }: Result): string | undefined {
+export function breachOf({ text: was, entrants }: Race, { text, conflicts, hadSeen, areBothStopped }: Result): string | undefined {
   const plans = entrants.map((entrant) => planOf(entrant.way, entrant));
   const [hers, his] = entrants.map(({ words }) => words);
   const meant = plans.map((plan, i) => replaced(was, plan, entrants[i].words));
@@ -114,7 +117,7 @@ export function breachOf({ text: was, entrants }: Race, { text, conflicts, hadSe
   const all = { from: first.from, to: Math.max(first.to, last.to) };
   const isRestKept = text.startsWith(was.slice(0, all.from)) && text.endsWith(was.slice(all.to));
   if (!isRestKept || !text.includes(hers) || !text.includes(his)) return "letters are lost or shuffled";
-  if (first.from !== last.from || first.to !== last.to) return undefined;
+  if (first.from !== last.from || first.to !== last.to || areBothStopped) return undefined;
 
   const [conflict] = conflicts;
   const offered = conflict.wordings.map(({ author, text: wording }) => `${author}: ${replaced(text, conflict, wording)}`).sort();

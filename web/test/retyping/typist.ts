@@ -19,6 +19,8 @@ export class Typist {
   selection: Range = { from: 0, to: 0 };
   /** When the view first showed anything of the other's. */
   disturbedAt = Infinity;
+  /** The view when a deleting key first took nothing from it. */
+  stoppedAt?: string;
 
   private arrivals: Arrivals;
   private keyboard: Keyboard;
@@ -78,6 +80,7 @@ export class Typist {
     if (this.selection.from < this.selection.to) return this.write("");
     const { changes, cursor } = this.keyboard.erase(side, unit, this.context);
     if (cursor === undefined) return this.make(changes);
+    this.stoppedAt ??= this.text.toString();
     this.selection = { from: cursor, to: cursor };
     this.record([]);
   }
