@@ -81,16 +81,22 @@ func (im *importer) readStores() {
 	}
 }
 
-// compareStored lists a control, whose tokens begin at an index, if Word would show other words in it than the body has.
+// compareStored lists a control, whose tokens begin at an index, if Word would show other words in it than the body has,
+// both with its tracked changes and without them.
 func (b *bodyReader) compareStored(value string, first int) {
-	if value == "" {
+	if strings.TrimSpace(value) == "" {
 		return
 	}
-	var words strings.Builder
+	var agreed, proposed strings.Builder
 	for _, t := range b.tokens[first:] {
-		if t.deleted == nil {
-			words.WriteString(t.characters())
+		if isAgreed(t.tracking) {
+			agreed.WriteString(t.characters())
+		}
+		if isProposed(t.tracking) {
+			proposed.WriteString(t.characters())
 		}
 	}
-	b.kept[otherStoredValue] += oneIf(!slices.Equal(strings.Fields(words.String()), strings.Fields(value)))
+	wordsOf := func(s string) []string { return strings.Fields(strings.ReplaceAll(s, "\u2011", "-")) } // The two hyphens look alike.
+	isStored := func(s string) bool { return slices.Equal(wordsOf(s), wordsOf(value)) }
+	b.kept[otherStoredValue] += oneIf(!isStored(agreed.String()) && !isStored(proposed.String()))
 }

@@ -69,8 +69,9 @@ func TestAnObjectWhoseWordsNobodyChangesIsNotListed(t *testing.T) {
 	o.want("the list", len(o.doubts()), 0)
 }
 
-func TestANewTextBoxWithTrackedWordsIsListedOnceItIsAccepted(t *testing.T) {
-	o := open(t, bodyFile(para(plain("Fees "), ins(1, textBoxOf(ins(1, plain("Cap")))))))
+func TestANewTextBoxWithAnothersTrackedWordsIsListedOnceItIsAccepted(t *testing.T) {
+	byAnother := strings.Replace(ins(2, plain("Cap")), "Ann", "Bob", 1)
+	o := open(t, bodyFile(para(plain("Fees "), ins(1, textBoxOf(byAnother)))))
 	o.want("the list at first", len(o.doubts()), 0)
 	o.decideAll(review.Accepted)
 	o.want("the list", o.doubts(), []string{"tracked text_box: →Cap"})
@@ -203,5 +204,28 @@ func TestAnUndecidedChangeOfAnAddressOutlastsATurn(t *testing.T) {
 				n.want("whether our rejection is tracked", len(n.previewed.Changes) > 0, true)
 			})
 		}
+	}
+}
+
+func TestAControlIsListedOnlyIfNoWordingHasItsStoredValue(t *testing.T) {
+	const properties = `<w:sdtPr><w:dataBinding w:xpath="/a[1]/b[1]" w:storeItemID="{a}"/><w:text/></w:sdtPr>`
+	for _, c := range []struct {
+		stored, content string
+		listed          int
+	}{
+		{"Acme", del(1, plain("Acme")), 0},
+		{"Acme", del(1, plain("Acme")) + ins(1, plain("Beta")), 0},
+		{"Beta", del(1, plain("Acme")) + ins(1, plain("Beta")), 0},
+		{"\n  ", plain("[Company]"), 0},
+		{"Acme-Beta", plain("Acme") + inRun("<w:noBreakHyphen/>") + plain("Beta"), 0},
+		{"Gamma", del(1, plain("Acme")) + ins(1, plain("Beta")), 1},
+		{"Gamma", plain("Acme"), 1},
+	} {
+		f := &markedFile{parts: map[string]string{}}
+		f.relate("customXml", "a.xml", "<a><b>"+c.stored+"</b></a>")
+		f.parts["word/_rels/a.xml.rels"] = relationships(relationship("p", "customXmlProps", "aProps.xml"))
+		f.parts["word/aProps.xml"] = `<x:datastoreItem xmlns:x="x:" x:itemID="{a}"/>`
+		o := open(t, f.assembled(t, para(plain("Pay "), wrapped("sdt", properties+wrapped("sdtContent", c.content)))))
+		o.want(fmt.Sprintf("the items for %q in %s", c.stored, c.content), len(o.doubts()), c.listed)
 	}
 }

@@ -170,9 +170,13 @@ func gistOfSheet(ctx context.Context, s *sheet.Sheet, f file) gist {
 	w := newWeave(doc, fields, updates, func(sheet.Props) bool { return true })
 	w.findsUnseen = true
 	d := newDraft(doc, f, w.lines(w.events()), alphabet{}, inOurObjects(false), countsNone)
+	// Release 0.2 read a note without its symbols and marks. Such a note goes out as it came, until somebody rewords it.
+	mayBeOfRelease02 := s.Value(allRecordedKey) == ""
 	return gistOf(d.view(isAgreed), nil, func(mark *piece) (string, bool) {
 		content := cmp.Or(s.Content(mark.note), w.Content(mark.note))
-		return strings.Map(asWrittenInNotes, vocab.Agreed(s, content).Text), len(valuesIn(doc, mark.note)) > 0
+		isReadOtherwise := mayBeOfRelease02 && content.Get(vocab.RewordedKey)+content.Get(vocab.MadeKey) == ""
+		words := strings.Map(asWrittenInNotes, vocab.Agreed(s, content).Text)
+		return words, isReadOtherwise || len(valuesIn(doc, mark.note)) > 0
 	})
 }
 

@@ -116,6 +116,8 @@ func (e *exporter) updated(note *ooxml.Node, mark noteMark) string {
 // asDecided is given how a note's mark is tracked. A change that is neither accepted nor pending counts as rejected.
 func (e *exporter) asDecided(holder *ooxml.Node, content sheet.Props, mark tracking) string {
 	suggestions := strings.Split(content.Get(keySuggestions), " ")
+	// A turn tracks as ours only a mark that the agreed text has, so the insertion that it came with has been accepted.
+	isAccepted := mark.inserted == nil || e.turn != nil && mark.inserted == e.turn.as
 	return story.Decide(holder, func(i int, n *ooxml.Node) story.Verdict {
 		isSuggested, author := i < len(suggestions) && suggestions[i] != "", story.RevisionOf(n).Author
 		switch {
@@ -125,7 +127,7 @@ func (e *exporter) asDecided(holder *ooxml.Node, content sheet.Props, mark track
 			return story.Pending
 		case isSuggested:
 			return story.Rejected
-		case author == content.Get(keyAuthor) && mark.inserted == nil:
+		case author == content.Get(keyAuthor) && isAccepted:
 			return story.Accepted
 		case author == content.Get(keyDeleter) && mark.deleted == nil:
 			return story.Rejected

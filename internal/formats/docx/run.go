@@ -115,6 +115,7 @@ func (b *bodyReader) runChild(n, rPr *ooxml.Node, t tracking) {
 	case "br":
 		item.props = property.Props{vocab.KindKey: vocab.PageBreak}
 	default:
+		n = b.withChangesOf(t.inserted, n)
 		item.props = b.object(n)
 	}
 	kind := item.props[vocab.KindKey]
@@ -178,6 +179,18 @@ func (b *bodyReader) ruby(n, rPr *ooxml.Node, t tracking) {
 var unshownCharacters = map[string]string{
 	"pgNum": "page number", "dayShort": "date", "dayLong": "date", "monthShort": "date", "monthLong": "date", "yearShort": "date", "yearLong": "date",
 	"subDoc": linkedDocument,
+}
+
+// withChangesOf accepts the changes within an object by whoever inserts it, if anyone does. Word tracks the words of a new
+// text box as well as the box, and they are decided together.
+func (b *bodyReader) withChangesOf(inserter *revision, object *ooxml.Node) *ooxml.Node {
+	if inserter == nil || !trackedElement.MatchString(object.Raw) {
+		return object
+	}
+	decided := story.Decide(object, func(_ int, change *ooxml.Node) story.Verdict {
+		return story.Accepted * story.Verdict(oneIf(b.revision(change).author == inserter.author))
+	})
+	return ooxml.Scan(decided, b.stream.Prefix()).Next()
 }
 
 // object describes something that we keep without understanding it.

@@ -285,7 +285,7 @@ func (r *reviser) run(run *ooxml.Node) {
 			return
 		}
 		renamed := decider{}
-		renamed.node(ooxml.Scan(xml, run.Prefix()).Next(), true)
+		renamed.node(ooxml.Scan(xml, run.Prefix()).Next(), run.Name == "r") // An equation has no other name for deleted words.
 		r.write("<w:del" + deletedBy + ">" + open + string(renamed.out) + run.Close() + "</w:del>")
 	}
 	for n := range run.Children() {
