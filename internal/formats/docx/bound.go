@@ -81,8 +81,8 @@ func (im *importer) readStores() {
 	}
 }
 
-// compareStored lists a control, whose tokens begin at an index, if Word would show other words in it than the body has,
-// both with its tracked changes and without them.
+// compareStored lists a control, whose tokens begin at an index, if Word would show other words in it than the
+// body has, both with its tracked changes and without them.
 func (b *bodyReader) compareStored(value string, first int) {
 	if strings.TrimSpace(value) == "" {
 		return
@@ -96,7 +96,8 @@ func (b *bodyReader) compareStored(value string, first int) {
 			proposed.WriteString(t.characters())
 		}
 	}
-	wordsOf := func(s string) []string { return strings.Fields(strings.ReplaceAll(s, "\u2011", "-")) } // The two hyphens look alike.
+	// A hyphen that does not break looks like any other.
+	wordsOf := func(s string) []string { return strings.Fields(strings.ReplaceAll(s, "\u2011", "-")) }
 	isStored := func(s string) bool { return slices.Equal(wordsOf(s), wordsOf(value)) }
 	b.kept[otherStoredValue] += oneIf(!isStored(agreed.String()) && !isStored(proposed.String()))
 }

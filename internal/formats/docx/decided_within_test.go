@@ -35,7 +35,7 @@ func TestATurnTracksAnEquationInANote(t *testing.T) {
 	n.decideAll(review.Rejected)
 	sent := n.send()
 	n.want("the fault", n.faultOfTurn(sent), "")
-	n.want("whether it has an element that Word lacks", strings.Contains(partsOf(t, sent)[footnotesPart], "m:delText"), false)
+	n.want("whether it has an unknown element", strings.Contains(partsOf(t, sent)[footnotesPart], "m:delText"), false)
 }
 
 func TestTheWordsOfANewTextBoxAreDecidedWithIt(t *testing.T) {

@@ -181,8 +181,8 @@ var unshownCharacters = map[string]string{
 	"subDoc": linkedDocument,
 }
 
-// withChangesOf accepts the changes within an object by whoever inserts it, if anyone does. Word tracks the words of a new
-// text box as well as the box, and they are decided together.
+// withChangesOf accepts the changes within an object by whoever inserts it, if anyone does. Word tracks the words
+// of a new text box as well as the box, and they are decided together.
 func (b *bodyReader) withChangesOf(inserter *revision, object *ooxml.Node) *ooxml.Node {
 	if inserter == nil || !trackedElement.MatchString(object.Raw) {
 		return object

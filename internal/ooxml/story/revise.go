@@ -285,7 +285,8 @@ func (r *reviser) run(run *ooxml.Node) {
 			return
 		}
 		renamed := decider{}
-		renamed.node(ooxml.Scan(xml, run.Prefix()).Next(), run.Name == "r") // An equation has no other name for deleted words.
+		// An equation has no other name for deleted words.
+		renamed.node(ooxml.Scan(xml, run.Prefix()).Next(), run.Name == "r")
 		r.write("<w:del" + deletedBy + ">" + open + string(renamed.out) + run.Close() + "</w:del>")
 	}
 	for n := range run.Children() {
