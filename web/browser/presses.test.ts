@@ -84,6 +84,25 @@ test("nor does a first click, when a colleague has just decided the card under t
   assert.deepEqual([await isAnyAtWork(ada), await doc.text()], [0, terms]);
 });
 
+test("a button that scrolls into a place which takes no press yet is dim", async (t) => {
+  const { ada } = await suggested(t, "10", "20", "30", "40");
+  await ada.page.setViewportSize({ width: 1440, height: 400 });
+  await button(ada, "Accept").click({ trial: true });
+  const dim = await ada.page.evaluate(async () => {
+    const now = performance.now();
+    performance.now = () => now;
+    const margin = document.querySelector(".margin")!;
+    const [first, second] = margin.querySelectorAll<HTMLElement>(".card");
+    const distance = second.getBoundingClientRect().y - first.getBoundingClientRect().y;
+    first.hidden = true;
+    await Promise.resolve();
+    margin.scrollTop = distance;
+    margin.dispatchEvent(new Event("scroll"));
+    return second.querySelector("button")!.ariaDisabled;
+  });
+  assert.equal(dim, "true");
+});
+
 test("whoever clicks each card as soon as they can have seen it loses no click, and Next takes any number", async (t) => {
   const { doc, ada } = await suggested(t, "10", "20", "30", "40");
   const click = await aim(ada, button(ada, "Accept"));

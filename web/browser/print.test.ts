@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
+import { once } from "node:events";
 import { writeFileSync } from "node:fs";
 import { test } from "node:test";
 import { Doc, type Lawyer } from "./pair";
@@ -170,4 +171,27 @@ test("all of a very long row is drawn beside its other cells, wherever one scrol
   assert.match(await doc.text(), /Right 350: Agreed the/);
   const all = (await printed(ada, "row")).map(({ words }) => words).join(" ");
   assert.equal(new Set(all.match(/(Left|Right) \d+:/g)).size, 1400);
+});
+
+test("the headers are printed, however long she takes over the warning", async (t) => {
+  const doc = await Doc.of(contractWithHeaders());
+  const { version: base } = await doc.client.read(doc.name);
+  for (const author of ["Bo", "Cy"]) await doc.client.replace(doc.name, { base, author, old: "Signed", new: author });
+  const ada = await doc.openFor(t, "Ada");
+  // A question blocks the page, which hears nothing meanwhile.
+  await ada.page.evaluate(() => {
+    const now = performance.now.bind(performance);
+    window.confirm = () => ((performance.now = () => now() + 10_000), true);
+  });
+  await pressPrint(ada);
+  const [cover] = await printed(ada, "slow");
+  assert.match(cover.words, /^Execution copy This document has conflicts/);
+  assert.doesNotMatch(cover.words, /could not be fetched/);
+});
+
+test("the page's command prints from another site when its node has just frozen", async (t) => {
+  const ada = await (await Doc.of("Pay in thirty days.\n")).openFor(t, "Ada");
+  await ada.page.route(`${new URL(ada.page.url()).origin}/v1/**`, () => {});
+  await Promise.race([pressPrint(ada), once(AbortSignal.timeout(30_000), "abort").then(() => assert.fail("the tab is held"))]);
+  assert.match((await printed(ada, "frozen"))[0].words, /^Pay in thirty days\./);
 });

@@ -84,7 +84,7 @@ export class PlacesLeft {
     const boxesBefore = new Map([...before.values()].map((control) => [control, control.box]));
     this.shown = this.measure(before);
     this.left = this.left.filter(({ until }) => now < until);
-    if (!isUnexpected) return;
+    if (!isUnexpected) return this.dim();
     const until = now + reactionMs;
     for (const [control, box] of boxesBefore) {
       const hasLeft = this.shown.get(control.element) !== control || !isSameBox(box, control.box);

@@ -6,7 +6,7 @@ import { authorName } from "../pages/words";
 import { clip } from "../review/parts";
 import type { Decoration } from "../view/decorations";
 import type { Range } from "../view/positions";
-import { askNow } from "./ask-now";
+import type { AskNow } from "./ask-now";
 
 export type PlacedConflict = Range & { item: Conflict };
 
@@ -29,10 +29,10 @@ const ofItems = "This document has notes, links or references that an edit has m
 const unknown = "No site answered, so there may be conflicts, or notes and references to check, that this printout does not mark.";
 
 /** A whole list. */
-function listNow<T>(session: Session, route: string, key: string): T[] | undefined {
+function listNow<T>(askNow: AskNow, route: string, key: string): T[] | undefined {
   const all: T[] = [];
   for (let after: string | undefined; ;) {
-    const page = askNow<{ next?: string } & Record<string, unknown>>(session, route, { limit: 1000, after });
+    const page = askNow<{ next?: string } & Record<string, unknown>>(route, { limit: 1000, after });
     if (!page) return undefined;
     all.push(...((page[key] ?? []) as T[]));
     if (!(after = page.next)) return all;
@@ -40,10 +40,10 @@ function listNow<T>(session: Session, route: string, key: string): T[] | undefin
 }
 
 /** `known` are the conflicts that the page has, for when no site answers. */
-export function findDoubts(session: Session, known: PlacedConflict[]): Doubts {
+export function findDoubts(session: Session, askNow: AskNow, known: PlacedConflict[]): Doubts {
   const position = session.sync.positionsAt(session.sync.version);
-  const listed = position && listNow<Conflict>(session, "conflicts", "conflicts");
-  const items = listed && listNow<ItemToCheck>(session, "to-check", "items");
+  const listed = position && listNow<Conflict>(askNow, "conflicts", "conflicts");
+  const items = listed && listNow<ItemToCheck>(askNow, "to-check", "items");
   const conflicts = listed?.map((item) => ({ item, from: position!(item.from), to: position!(item.to) })) ?? known;
   const loose = (items ?? [])
     .filter(({ at, text }) => at === undefined && text)

@@ -5,7 +5,7 @@ import { onShortcut } from "../pages/dom";
 import { tell } from "../pages/frame";
 import type { StructureExcerpt } from "../structure/excerpt";
 import type { Structured } from "../structure/structured";
-import { askNow } from "./ask-now";
+import { askingNow, type AskNow, findAnsweringNode, seemsOnline } from "./ask-now";
 import { type Doubts, findDoubts, type PlacedConflict } from "./doubts";
 import { Paper } from "./paper";
 import type { Printout } from "./protocol";
@@ -17,6 +17,7 @@ const nothingMore: Printout = { sections: [], objects: {}, pictures: {} };
 export class Printer {
   /** Drawn by `print`, and waiting for the browser. */
   private paper?: Paper;
+  private isPreparing = false;
 
   constructor(
     private editor: EditorContext,
@@ -30,17 +31,24 @@ export class Printer {
 
   /** Asks first, if the paper would not be fit to rely on. */
   async print(): Promise<void> {
+    if (this.isPreparing) return;
     this.discard();
     if (!this.isShown) return print();
-    const { view } = this.editor;
+    this.isPreparing = true;
+    await this.prepare().finally(() => (this.isPreparing = false));
+    if (this.paper) print();
+  }
+
+  private async prepare(): Promise<void> {
+    const { view, session } = this.editor;
+    const askNow = askingNow(session, await findAnsweringNode(session));
     const { feed, hasStructure } = this.structured;
     const ask = ({ question }: Doubts["warnings"][number]) => confirm(`${question}\n\nPrint it anyway?`);
-    const draw = (excerpt: StructureExcerpt) => this.isShown && this.draw(excerpt, ask);
+    const draw = (excerpt: StructureExcerpt) => this.isShown && this.draw(excerpt, askNow, ask);
     if (!hasStructure) draw(feed.excerpt);
     else if (!(await feed.withRange({ from: 0, to: view.text.length }, draw))) return tell(needsConnection);
     if (!this.paper) return;
     await Promise.allSettled([...this.paper.dom.querySelectorAll("img")].map((image) => image.decode()));
-    print();
   }
 
   /** Not once the person has been shut out. */
@@ -55,28 +63,30 @@ export class Printer {
     const { view, session } = this.editor;
     const { excerpt, feed, hasStructure } = this.structured;
     const isWhole = !hasStructure || excerpt.covers({ from: 0, to: view.text.length });
-    const whole = isWhole ? excerpt : feed.wholeNow((route, query) => askNow(session, route, query));
-    if (whole) this.draw(whole, () => true);
+    const askNow = askingNow(session, seemsOnline(session));
+    const whole = isWhole ? excerpt : feed.wholeNow(askNow);
+    if (whole) this.draw(whole, askNow, () => true);
     else this.paper = new Paper([needsConnection]);
   }
 
   /** It does not wait for anything, so the text, its marks and its pictures are of one moment. */
-  private draw(excerpt: StructureExcerpt, goesOn: (warning: Doubts["warnings"][number]) => boolean): void {
+  private draw(excerpt: StructureExcerpt, askNow: AskNow, goesOn: (warning: Doubts["warnings"][number]) => boolean): void {
     const { view, session } = this.editor;
     const { looks } = this.structured;
-    const { warnings, marks } = findDoubts(session, this.knownConflicts());
+    const { warnings, marks } = findDoubts(session, askNow, this.knownConflicts());
+    // The node may have stopped by the time that the person has answered.
+    const printout = looks.styles.word ? this.fetchPrintout(askNow) : nothingMore;
     if (!warnings.every(goesOn)) return;
-    const printout = looks.styles.word ? this.fetchPrintout() : nothingMore;
     if (!printout && !goesOn({ question: incomplete, onPaper: incomplete })) return;
     const cautions = [...warnings.map(({ onPaper }) => onPaper), ...(printout ? [] : [incomplete])];
     this.discard();
     this.paper = new Paper(cautions, { text: view.text, excerpt, looks, printout: printout ?? nothingMore, marks });
   }
 
-  private fetchPrintout(): Printout | undefined {
+  private fetchPrintout(askNow: AskNow): Printout | undefined {
     const { session } = this.editor;
     const position = session.sync.positionsAt(session.sync.version);
-    const printout = position && askNow<Printout>(session, "printout");
+    const printout = position && askNow<Printout>("printout");
     for (const section of printout?.sections ?? [])
       section.from = position!(Math.min(section.from, session.sync.toOffset(this.editor.view.text.length)));
     return printout;
