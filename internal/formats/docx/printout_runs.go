@@ -178,6 +178,9 @@ func (r *runReader) drawing(drawing *ooxml.Node) {
 	frame, isShown, side := frameOf(drawing), false, r.side
 	drawing.Walk(func(n *ooxml.Node) bool {
 		switch local := n.Local(); {
+		case isHiddenShape(n):
+			isShown = true // No label stands for it either.
+			return false
 		case local == "positionH":
 			r.moveTo(sidesByName[childNamed(n, "align").Text()])
 		case local == "txbxContent":

@@ -66,6 +66,8 @@ type sieve struct {
 	fields []*openField
 	shown  int // counts the words and objects that have gone out
 	forms  int // how many calls of shownForm are open
+
+	inHiddenShape bool
 }
 
 type span struct{ from, to int }
@@ -426,6 +428,9 @@ func (s *sieve) copy(n *ooxml.Node) {
 		if text := s.in.Next().Raw; text[0] != '<' || strings.HasPrefix(text, "<![CDATA[") {
 			s.write(text)
 		}
+	case n.Local() == "txbxContent" && s.inHiddenShape:
+		box := s.in.Next()
+		s.write("<" + box.Prefix() + "txbxContent><" + box.Prefix() + "p/></" + box.Prefix() + "txbxContent>")
 	case n.Local() == "txbxContent":
 		s.write(listedTag(s.in.Enter()))
 		s.blocks()
@@ -442,9 +447,12 @@ func (s *sieve) copy(n *ooxml.Node) {
 		s.in.Next()
 	default:
 		s.name(n)
+		afterwards := s.inHiddenShape || hidesHolder(n)
+		s.inHiddenShape = afterwards || hidesItself(n)
 		s.write(undescribedTag(s.in.Enter()))
 		s.copyRest()
 		s.write(s.in.Leave())
+		s.inHiddenShape = afterwards
 	}
 }
 
