@@ -103,6 +103,21 @@ test("a button that scrolls into a place which takes no press yet is dim", async
   assert.equal(dim, "true");
 });
 
+test("so is one whose centre is less than a pixel beyond such a place, since a click there counts as within it", async (t) => {
+  const ada = await (await Doc.of(terms)).openFor(t, "Ada");
+  const dim = await ada.page.evaluate(async () => {
+    const [before, after] = [400.25, 410.75].map((top) => {
+      const button = document.createElement("button");
+      button.style.cssText = `position: fixed; left: 600px; top: ${top}px; width: 60px; height: 20px; padding: 0; min-height: 0`;
+      return button;
+    });
+    await Promise.resolve(document.body.append(before));
+    await Promise.resolve(before.replaceWith(after));
+    return after.ariaDisabled;
+  });
+  assert.equal(dim, "true");
+});
+
 test("whoever clicks each card as soon as they can have seen it loses no click, and Next takes any number", async (t) => {
   const { doc, ada } = await suggested(t, "10", "20", "30", "40");
   const click = await aim(ada, button(ada, "Accept"));

@@ -71,6 +71,7 @@ test("the page asks about our own file, about an unmarked answer, and about a ch
   await button("Send to the other side…").click();
   await ada.page.waitForSelector(".preview [role=alert] >> text=another deal");
   assert.ok(await button("Record and download").isDisabled());
+  assert.notEqual(await button("Record and download").evaluate((element) => getComputedStyle(element).opacity), "1");
   await ada.page.getByLabel("Their last answer is the right file").check();
   await Promise.all([ada.page.waitForEvent("download"), button("Record and download").click()]);
 });

@@ -28,7 +28,12 @@ interface Left {
   until: number;
 }
 
-const holds = ({ left, right, top, bottom }: DOMRect, { x, y }: Point) => left <= x && x <= right && top <= y && y <= bottom;
+/** A mouse event has only whole pixels, and what is dim must be judged as its press will be. */
+function holds({ left, right, top, bottom }: DOMRect, point: Point): boolean {
+  const [x, y] = [Math.floor(point.x), Math.floor(point.y)];
+  return left <= x && x <= right && top <= y && y <= bottom;
+}
+
 const centreOf = ({ x, y, width, height }: DOMRect): Point => ({ x: x + width / 2, y: y + height / 2 });
 const isSameBox = (a: DOMRect, b: DOMRect) => a.x === b.x && a.y === b.y && a.width === b.width && a.height === b.height;
 
