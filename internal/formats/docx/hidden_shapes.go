@@ -31,3 +31,26 @@ func isHiddenShape(n *ooxml.Node) bool {
 	}
 	return hidesItself(n)
 }
+
+// emptiedBox is given a text box's content, which must have a paragraph.
+func emptiedBox(content *ooxml.Node) string {
+	return listedTag(content) + "<" + content.Prefix() + "p/>" + content.Close()
+}
+
+func withoutWordsOfHiddenShapes(whole *ooxml.Node) string {
+	isHidden := map[*ooxml.Node]bool{}
+	whole.Walk(func(n *ooxml.Node) bool {
+		if isHidden[n] || isHiddenShape(n) {
+			for child := range n.Children() {
+				isHidden[child] = true
+			}
+		}
+		return true
+	})
+	return replacing(whole, func(n *ooxml.Node) (string, bool) {
+		if !isHidden[n] || n.Local() != "txbxContent" || n.IsEmpty() {
+			return "", false
+		}
+		return emptiedBox(n), true
+	})
+}

@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-func TestAHiddenShapeIsNotPrintedAndItsWordsAreInNoCleanExport(t *testing.T) {
+func TestAHiddenShapeIsNotPrintedAndItsWordsDoNotGoOut(t *testing.T) {
 	words := func(s string) string { return `<w:txbxContent><w:p><w:r><w:t>` + s + `</w:t></w:r></w:p></w:txbxContent>` }
 	old := func(style, s string) string {
 		return `<w:pict><v:shape xmlns:v="urn:schemas-microsoft-com:vml" style="width:90pt;height:40pt;` + style + `">` +
@@ -44,6 +44,20 @@ func TestAHiddenShapeIsNotPrintedAndItsWordsAreInNoCleanExport(t *testing.T) {
 		got := inJSON(t, printout.Objects)
 		if strings.Contains(got, "SECRET") || strings.Contains(got, "undrawn") || !strings.Contains(got, "Shown") {
 			t.Errorf("%s: the printout has %s", name, got)
+		}
+
+		n := &talks{opened: o, importIsOurs: true}
+		for range 2 {
+			sent := n.send()
+			if fault := n.faultOfTurn(sent); fault != "" {
+				t.Errorf("%s: the turn is refused: %s", name, fault)
+			}
+			if body := partsOf(n, sent)["word/document.xml"]; strings.Contains(body, "SECRET") || !strings.Contains(body, "Shown") {
+				t.Errorf("%s: the turn has %s", name, body)
+			}
+			if counts := n.receive(sent); counts != (ReplyCounts{}) || len(n.at(0).Suggestions) > 0 {
+				t.Errorf("%s: an unchanged answer brings %+v", name, counts)
+			}
 		}
 	}
 }

@@ -428,9 +428,8 @@ func (s *sieve) copy(n *ooxml.Node) {
 		if text := s.in.Next().Raw; text[0] != '<' || strings.HasPrefix(text, "<![CDATA[") {
 			s.write(text)
 		}
-	case n.Local() == "txbxContent" && s.inHiddenShape:
-		box := s.in.Next()
-		s.write("<" + box.Prefix() + "txbxContent><" + box.Prefix() + "p/></" + box.Prefix() + "txbxContent>")
+	case n.Local() == "txbxContent" && s.inHiddenShape && !n.IsEmpty():
+		s.write(emptiedBox(s.in.Next()))
 	case n.Local() == "txbxContent":
 		s.write(listedTag(s.in.Enter()))
 		s.blocks()

@@ -7,6 +7,7 @@ Status: fixed.
 A browser prints as soon as `beforeprint` returns. Keeping the conflicts and the pictures ready in the background would cost each open page a read of the whole document every few seconds, and still be seconds old.
 So the printer asks with blocking requests, at the version on the screen, and both commands share that code. The browser's command now prints a long document too, where it used to print an apology.
 The cost: such a request has no time limit. None is made once the stream has been silent for 2.5 s, but a node that freezes within that time holds the tab until it answers or the connection fails. Typing is stored before that.
+The page's own command has since been made to find a node that answers first: see [the check](../../measurements/check-of-the-screens.md).
 
 ## Headers, footers and pictures
 
