@@ -6,7 +6,9 @@ import (
 )
 
 func TestAHiddenShapeIsNotPrintedAndItsWordsDoNotGoOut(t *testing.T) {
-	words := func(s string) string { return `<w:txbxContent><w:p><w:r><w:t>` + s + `</w:t></w:r></w:p></w:txbxContent>` }
+	words := func(s string) string {
+		return `<w:txbxContent><w:p><w:r><w:t>` + s + `</w:t></w:r></w:p></w:txbxContent>`
+	}
 	old := func(style, s string) string {
 		return `<w:pict><v:shape xmlns:v="urn:schemas-microsoft-com:vml" style="width:90pt;height:40pt;` + style + `">` +
 			`<v:textbox>` + words(s) + `</v:textbox></v:shape></w:pict>`
