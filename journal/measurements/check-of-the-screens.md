@@ -10,9 +10,9 @@ An independent check, in Chromium against three real nodes, on a crowded machine
 | --- | --- | --- |
 | A hidden text box's words were in the printout, the clean export and a turn. | See [hidden shapes](../bugs/0.4/hidden-shapes.md). | Fixed. |
 | Take 4 s over the warning about conflicts, and the paper has no headers or pictures. | The question blocks the page, so the stream seemed silent, and no more requests were made. | Fixed. Silence is judged once, and everything is fetched before the question. |
-| Ctrl-P just after the node froze held the tab, or refused a long document. | A blocking request has no time limit. | Fixed: the command first finds a node that answers. The browser's own command cannot wait for that: print-waits-1. |
+| Ctrl-P just after the node froze held the tab, or refused a long document. | A blocking request has no time limit. | Fixed: the command first finds a node that answers. That took 4 s, and 15 s where no site answered. The browser's own command cannot wait for that: print-waits-1. |
 | A driver that pressed Next and Accept lost 2 clicks of 80, on buttons that were not dim. | A scroll moved buttons into guarded places without dimming them. | Fixed. |
-| On the busy contract it still lost 3 of 130. | A button's centre was at 636.6 px, the click counted as 636, and the guarded place ended at 636.25. One of the three was traced. | Fixed. With both fixes, 0 of 100 were lost on the quiet document. |
+| On the busy contract it still lost 3 of 130. | A button's centre was at 636.6 px, the click counted as 636, and the guarded place ended at 636.25. One of the three was traced. | Fixed. With both fixes, it lost 0 of 100 on the quiet document, and none in 90 steps on the busy one. |
 | **Record and download** looked ready while it waited for the tick box. | No style for a disabled button. | Fixed. |
 | Four clicks on **Replace**, 380 ms apart, replaced two matches. | They count as one long double click. | Open: quick-replace-1. |
 | An open list keeps its titles after a revocation. | It asks nothing more. | Open: list-after-revocation-1. |
