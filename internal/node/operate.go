@@ -98,6 +98,12 @@ func (n *Node) override(gone mesh.Site) error {
 		return problem.New(problem.BadRequest, "%s is running, and it is %s that does not answer, whose disk may hold acknowledged edits: "+
 			"start it or mend its links, and name it only if it is gone for good", n.sites[gone], n.sites[third])
 	}
+	// The shards would go on with one side's text, and the walls and shares might be the other's.
+	if rivals := n.policy.Rivals(); rivals != 0 && n.Secure() {
+		return problem.New(problem.BadRequest, "the disks of %s and %s are from either side of a restore, so their walls "+
+			"and shares differ, and only you know which to keep: start every node whose disk is to be given up on an "+
+			"empty one, and then override again", n.Site(), n.sites[rivals.First()])
+	}
 	for shard := range placement.All.Each() {
 		if h := n.replicas.Current(shard); h != nil {
 			h.Do(func(r *replica.Replica) { r.Override(gone) })

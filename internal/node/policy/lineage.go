@@ -149,10 +149,31 @@ func (l *List) prevails(asked time.Duration) bool {
 	case !heardAllHosts && (ours == servesTogether) == (theirs == servesTogether): // Those still to answer may tip it.
 	case ours > theirs:
 		return true
+	case theirs == twoSitesInUse && l.mayBeTheNewest(ours):
 	case ours < theirs && isRivalAlone:
 		l.want(rival.lineage, toAdopt)
 	case ours == theirs && l.origin != blank: // A blank list has no claim to weigh, and adopts what comes of this.
 		l.want(rival.lineage, toMerge)
 	}
 	return false
+}
+
+// mayBeTheNewest is for a list that two sites outvote, though they serve nothing. Their disks may be from before its restore,
+// or its own from a drill, and only the shards, or an operator, can say which. Until then it must not put their list before its text.
+// One that is complete and serves nothing does give way, since it would let people in as soon as its replicas were refilled.
+func (l *List) mayBeTheNewest(ours claim) bool {
+	return ours == hasServed || l.origin == inUse && !l.Complete()
+}
+
+// Rivals is the sites that answer with the list of another lineage, which neither side has given up yet.
+func (l *List) Rivals() (sites mesh.SiteSet) {
+	peers := l.cluster().Peers
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, peer := range peers {
+		if peer.Answering && l.answers[peer.Name].isHeld {
+			sites = sites.With(peer.Site)
+		}
+	}
+	return sites
 }

@@ -81,6 +81,7 @@ type network struct {
 	far     map[string]time.Duration // what is added to the delay of all that a node sends
 	pair    mesh.SiteSet             // that has retired the third site
 
+	waiting   mesh.SiteSet // whose replicas have yet to catch up, as beside another site on an old disk
 	undropped mesh.SiteSet // silent, and still in the views
 	lost      []lostMessage
 }
@@ -163,7 +164,7 @@ func (n *network) standing(name string) (s Standing) {
 	partners := mesh.Everyone
 	if n.pair.Has(siteOf(name)) {
 		partners = n.pair
-	} else if l := n.lists[name]; l == nil || !l.Complete() {
+	} else if l := n.lists[name]; l == nil || !l.Complete() || n.waiting.Has(siteOf(name)) {
 		return s
 	}
 	for site := range partners.Without(siteOf(name)).All() {
