@@ -1,8 +1,11 @@
 package policy
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -107,8 +110,11 @@ func (l *List) merge(theirs *lineage, records []record) {
 	for _, r := range records {
 		other.take(r)
 	}
-	// It must follow all that either list has, whatever the clocks said.
-	id := max(newRestoreID(), l.cutoffs.last()+"+", other.cutoffs.last()+"+")
+	// It must follow all that either list has, whatever the clocks said. Nodes that merge the same two lineages
+	// make the same record, or each would begin a lineage of its own, and those would have to be merged in turn.
+	both := slices.Compact(slices.Sorted(slices.Values(slices.Concat(own.restores, theirs.restores))))
+	sum := sha256.Sum256([]byte(strings.Join(both, " ")))
+	id := fmt.Sprintf("%s+%x", max(l.cutoffs.last(), other.cutoffs.last()), sum[:4])
 	restore, _ := encodeRecord(content{Restore: id})
 	common, inForceThere := l.cutoffs.following(restore), other.cutoffs.following(restore).Keeps
 	common.Keeps = slices.DeleteFunc(common.Keeps, func(checksum uint64) bool {

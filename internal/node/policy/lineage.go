@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -140,7 +141,10 @@ func (l *List) prevails(asked time.Duration) bool {
 	if len(others) == 0 {
 		return true
 	}
-	rival := slices.MaxFunc(others, func(a, b side) int { return int(l.claimOf(a, cluster) - l.claimOf(b, cluster)) })
+	rival := slices.MaxFunc(others, func(a, b side) int { // Of equals, all nodes pick the same.
+		byClaim := cmp.Compare(l.claimOf(a, cluster), l.claimOf(b, cluster))
+		return cmp.Or(byClaim, slices.Compare(a.lineage.restores, b.lineage.restores))
+	})
 	ours, theirs := l.claimOf(own, cluster), l.claimOf(rival, cluster)
 	isRivalAlone := !slices.ContainsFunc(others, func(s side) bool {
 		return s.lineage != rival.lineage && l.claimOf(s, cluster) == theirs

@@ -36,7 +36,11 @@ type past struct {
 	letIn  map[string][]lettingIn // by history
 }
 
-// livePast takes a backup, perhaps restores it for good, goes on, and holds two drills, of which only the first is reopened.
+func (p past) named(name string) kept {
+	return p.kept[slices.IndexFunc(p.kept, func(k kept) bool { return k.name == name })]
+}
+
+// livePast takes a backup, perhaps restores it for good, goes on, and holds two drills. Only the first is reopened.
 func livePast(t *testing.T, wasRestored bool) (p past) {
 	run(t, three, func(n *network) {
 		random := rand.New(rand.NewPCG(1, 0))
@@ -196,9 +200,10 @@ func TestEveryMixOfDisksAndBackupsKeepsTheLaws(t *testing.T) {
 							continue
 						}
 						mix, order := [3]kept{a, b, c}, orders[way%6]
+						sites := [3]kept{mix[order[0]], mix[order[1]], mix[order[2]]}
 						t.Run(fmt.Sprint(wasRestored, " ", a.name, " ", b.name, " ", c.name, " ", way), func(t *testing.T) {
 							t.Parallel()
-							p.try(t, [][]string{three, six}[way/12], [3]kept{mix[order[0]], mix[order[1]], mix[order[2]]}, way/6%2 == 1)
+							p.try(t, [][]string{three, six}[way/12], sites, way/6%2 == 1)
 						})
 					}
 				}
@@ -211,7 +216,6 @@ func TestEveryMixOfDisksAndBackupsKeepsTheLaws(t *testing.T) {
 func TestTwoSitesOnDisksThatWereGivenUpChangeNobodysAccess(t *testing.T) {
 	for _, wasRestored := range []bool{false, true} {
 		p := livePast(t, wasRestored)
-		own := p.kept[slices.IndexFunc(p.kept, func(k kept) bool { return k.name == "own" })]
 		for _, wrong := range p.kept {
 			for way := range 4 {
 				if wrong.isLiving() || !wrong.isInUse() {
@@ -220,7 +224,7 @@ func TestTwoSitesOnDisksThatWereGivenUpChangeNobodysAccess(t *testing.T) {
 				t.Run(fmt.Sprint(wasRestored, " ", wrong.name, " ", way), func(t *testing.T) {
 					t.Parallel()
 					names := [][]string{three, six}[way/2]
-					run(t, names, func(n *network) { p.putBackInTurn(n, names, own, wrong, way%2 == 1) })
+					run(t, names, func(n *network) { p.putBackInTurn(n, names, p.named("own"), wrong, way%2 == 1) })
 				})
 			}
 		}
@@ -257,4 +261,20 @@ func (p past) putBackInTurn(n *network, names []string, own, wrong kept, restart
 	n.with(func() { n.waiting = 0 })
 	wantOwnAt(names...)
 	n.wantEqual(names)
+}
+
+// If each node made a restore of its own for a merge, those would be in dispute in turn, at times for ever.
+func TestThreeSitesFromThreeHistoriesMergeInFewSteps(t *testing.T) {
+	p := livePast(t, true)
+	run(t, six, func(n *network) {
+		n.later(six)
+		for site, name := range []string{"own", "drill", "unopened"} {
+			n.startOn(p.named(name), nodesAt(six, site)...)
+		}
+		time.Sleep(3 * time.Second)
+		n.wantEqual(six)
+		if ids := n.lists["a1"].UnconfirmedRestores(); len(ids) == 0 || len(ids) > 3 {
+			n.Errorf("the restores that wait are %q: want the drill's, and one for each of at most two merges", ids)
+		}
+	})
 }

@@ -115,7 +115,9 @@ func (l *List) restoredDisks() (restored []origin) {
 			wentOn = wentOn || a.standing != Standing{}
 		case a.origin != inUse && a.origin != blank:
 			lost, restored = lost.With(site), append(restored, a.origin)
-		case hosts && a.isHeld: // Its disk is from another restore, which may have been made only just now.
+		// Its disk is from another restore, which may have been made only just now. A list that is closed already,
+		// as after a merge, needs no record of that: each node would make its own, and so begin another dispute.
+		case hosts && a.isHeld && len(l.UnconfirmedRestores()) == 0:
 			lost, restored = lost.With(site), append(restored, origin(newRestoreID()))
 		case hosts:
 			lost = lost.With(site)

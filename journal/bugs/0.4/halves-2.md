@@ -40,13 +40,28 @@ If the claims are equal, as with the cluster's disk, the drill's and a blank one
 - A loser that emptied its list and then fetched the winner's would have been open, and without its lifts, for a round trip.
 - News of records carries no lineage. Two nodes of one site, both on the drill's disks, would have passed its shares on as news. So a list that has been through a restore sends none until it is complete.
 
+## What an independent check found
+[Its record](../../measurements/check-of-drills.md) has the counts.
+
+**Two old disks lifted a wall at the third site,** which 0.3.1 did not. Two sites on disks from before a real restore had the better claim, so the third took their list, while it still served the cluster's text.
+That needed no override. Nor would the right disks have mended it, if they came back one at a time: each would have been outvoted in turn.
+The lists cannot tell this from two sites that come back from a drill. So a list that serves, or that is on a disk in use and not yet complete, now gives way to two sites only once they serve together.
+A complete one that serves nothing still gives way at once, or it would let the wrong people in as its replicas were refilled.
+
+An override would make those two sites serve together, with the third's text. We weighed having it close the cluster, but a merge at one node only makes a third lineage, which the other two outvote.
+So it is refused until the operator has emptied one side's disks. That is the choice that only a person can make.
+
+**Three lineages on six nodes could go on merging for ever,** with no node current. Each node's merge had a random ID, and so began a lineage of its own.
+The ID now comes from the two lineages, and of equal rivals all nodes pick the same. Nor does a list that is closed already record a further restore for a rival's sake, which had left up to 13 to confirm.
+The price is that the same two disks, merged on two occasions, give one lineage.
+
 ## What is left
 - A drill's walls, revocations and ended shares still come into force. They only shut out.
 - A node of 0.3 merges every list, and passes the result on. So the fix holds once all nodes are upgraded.
-- By reading: if two sites go back to disks from before a real restore, their lineage wins. Their shards then wait, and the right disks put the list right again.
-  An override at that point goes on with the old disks' shares. An override gives up what only the missing disks knew, and asks for no confirmation.
+- Backups from either side of an earlier restore: [mixed-backups](../../../docs/known-issues/mixed-backups.md).
 - Data directories that are copied back without `disk restore` leave no restore, and so have no lineage of their own.
 
 ## Tests
 `TestADiskFromADrillLiftsNoWallAndPutsNoneBack` has real processes. `policy/lineage_test.go` has 96 seeded drills, on three nodes and on six, with records that name their makers and ones that do not.
 The stray disk comes to a cluster at work, starts with it, starts with another restore, or is still running. Each list is looked at every 5 ms from the moment that it is complete.
+`policy/lineage_search_test.go` starts the three sites on every mix of the disks and backups that a cluster leaves behind. `-every-order` adds every order, and six nodes.

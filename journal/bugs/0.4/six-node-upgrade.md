@@ -31,10 +31,25 @@ It would also explain the lead. `verify` takes whatever ledgers it can read once
 In the other two, a few of the 72 writers never finished, though the logs show healthy views. We did not record their answers.
 The test's writers give up creating their documents after 30 s, and then send an empty base for ever, which may be all that it was.
 
+## The stuck shards
+An independent check started the kept disks with a build that prints each refusal. It printed seven, all from rule 10.
+In each, one site was on a stand-in that had never installed a view, and another on a copy that was marked as old. In most, the newest view named other disks for both sites.
+So two sites had each moved the shard to a node without its data, and neither gave it back.
+
+## Whether 0.4 causes it
+It does not seem to. That build also prints whenever one of [the two new rules](left-seal-1.md) changes an outcome. Three clusters shared one core, with 12 busy loops and then with 30.
+
+| upgrade | runs | warnings of lost disks | copies set aside as given up | a new rule mattered | still waiting at the end |
+| --- | --- | --- | --- | --- | --- |
+| 0.3.1 to itself | 6 | 20 | 10 | | 0 |
+| 0.3.1 to 0.4 | 6 | 14 | 10 | never | 0 |
+
+The rules did not matter on the kept disks either. In both kept runs the first such warning came while some nodes still ran 0.3.1.
+
 ## What is not known
 - Why the shards were not given back to the nodes that had their data.
-- Whether 0.3.1 alone does the same. It had only one run at the worst starvation, and settled.
-  The [new timeline](left-seal-1.md) of 0.4 does not change which disks count as lost, but we have not ruled it out by a run.
+- Whether the rules matter at the very worst starvation. None of these twelve runs stayed stuck, so neither release was seen to.
+- Whether the copies that were set aside held acknowledged edits. No override was given, and these runs did not audit the texts.
 
 ## Wrong guess
 We first took the pool's check itself for stuck, and built a program that logs the reports that it waits for. Three runs of that all settled. The kept disks gave the cause.
