@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -34,7 +35,11 @@ func TestAnErrorCostsTheSameInAStreamAsWithItsStatus(t *testing.T) {
 			{500, `"type":"server_error","code":null`, true},
 			{400, `"type":"invalid_request_error","code":"tool_use_failed"`, false},
 			{408, `"code":408`, false},
+			{429, `"code":429`, true},
+			{503, `"code":"503"`, true},
 			{502, `"code":502`, false},
+			{520, `"code":520`, false},
+			{524, `"code":"524"`, false},
 			{504, `"type":"timeout_error"`, false},
 		} {
 			failure := `{"message":"The provider's words",` + c.fields + `}`
@@ -60,6 +65,22 @@ func TestAnErrorCostsTheSameInAStreamAsWithItsStatus(t *testing.T) {
 						t.Errorf("of %s the agent is told %s", answer, told)
 					}
 				}
+			}
+		}
+	})
+}
+
+// A count of output shows that the model has worked, though the stream had none of it.
+func TestAnErrorIsNotFreeOnceOutputHasBeenCounted(t *testing.T) {
+	atDesk(t, func(t *testing.T, d *desk) {
+		for dialect, count := range map[*Dialect]string{
+			OpenAI:    `{"choices":[{"delta":{}}],"usage":{"prompt_tokens":9,"completion_tokens":500}}`,
+			Anthropic: `{"type":"message_delta","delta":{},"usage":{"output_tokens":500}}`,
+		} {
+			d.status = 200
+			d.answer = events(phrasesOf[dialect].opening, count, `{"type":"error","error":{"type":"api_error"}}`)
+			if d.call(dialect, `{"model":"m"}`); d.charged != d.held {
+				t.Errorf("%s: charged %d of %d", d.answer, d.charged, d.held)
 			}
 		}
 	})
@@ -106,6 +127,36 @@ func TestNoCallAsksTheProviderToStoreIt(t *testing.T) {
 			}
 			if w := d.call(OpenAI, `{"model":"m","metadata":{"a":"b"}}`); w.Code/100 != 4 {
 				t.Errorf("%s: its refusal of metadata comes as %d %s", server, w.Code, w.Body)
+			}
+		})
+	}
+}
+
+// A server that quotes the request in its refusal speaks of every addition, whichever it refuses.
+func TestOnlyTheAdditionsThatAServerRefusesAreLeftOut(t *testing.T) {
+	for _, unknown := range [][]string{{"store"}, {"max_tokens"}, {"store", "max_tokens"}} {
+		synctest.Test(t, func(t *testing.T) {
+			model := silent.Start(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				body, _ := io.ReadAll(r.Body)
+				has := func(field string) bool { return strings.Contains(string(body), `"`+field+`"`) }
+				if slices.ContainsFunc(unknown, has) {
+					http.Error(w, `{"error":{"input":`+string(body)+`}}`, http.StatusUnprocessableEntity)
+					return
+				}
+				for _, field := range []string{"store", "max_tokens"} {
+					if !has(field) && !slices.Contains(unknown, field) {
+						t.Errorf("a server that refuses only %s is sent %s", unknown, body)
+					}
+				}
+				io.WriteString(w, `{"id":"answered"}`)
+			}))
+			provider, _ := NewProvider(silent.URL, "key")
+			provider.onLoopback = true
+			d := &desk{}
+			d.Gateway = New(t.Context(), "east/e1", d, memory.NewPool(8<<20), Providers{"openai": provider})
+			model.Attach(d.transport)
+			if w := d.call(OpenAI, `{"model":"m"}`); !strings.Contains(w.Body.String(), "answered") {
+				t.Errorf("one that refuses %s gives %d %s", unknown, w.Code, w.Body)
 			}
 		})
 	}
