@@ -351,6 +351,11 @@ type FormatStatus struct {
 	On     int      `json:"on"`
 }
 
+type GivenUp struct {
+	Lifts  int `json:"lifts"`
+	Shares int `json:"shares"`
+}
+
 type Heading struct {
 	From  int    `json:"from"`
 	Label string `json:"label,omitzero"` // its computed clause number, which is not in the text
@@ -1144,6 +1149,7 @@ type SpreadAnswer struct {
 }
 
 type Status struct {
+	AccessGivenUp     *GivenUp      `json:"access_given_up,omitzero"`
 	Awaited           []AwaitedNode `json:"awaited,omitzero"`
 	Backfilled        bool          `json:"backfilled"`
 	Clocks            []string      `json:"clocks,omitzero"`

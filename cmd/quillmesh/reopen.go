@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"os"
 
 	"github.com/spf13/cobra"
 
 	"quillmesh.dev/quillmesh/client"
+	"quillmesh.dev/quillmesh/internal/node"
 )
 
 func init() {
@@ -33,7 +36,13 @@ A copy of the audit log that was kept apart lists them. Then confirm it with "qu
 		case len(restores) == 0:
 			fmt.Println("The cluster is open: no restore waits for a confirmation.")
 			return nil
-		case !sure:
+		}
+		status, err := fetchStatus(ctx, c)
+		if err != nil {
+			return err
+		}
+		printAccessGivenUp(os.Stdout, status)
+		if !sure {
 			return errors.New("this confirms that the revocations, walls, legal holds and erasures since the backup have been made again: " +
 				"read quillmesh reopen --help, then add --yes")
 		}
@@ -43,4 +52,11 @@ A copy of the audit log that was kept apart lists them. Then confirm it with "qu
 		fmt.Println("The cluster is open.")
 		return nil
 	}).Flags().BoolVar(&sure, "yes", false, "confirm that all of that has been done")
+}
+
+func printAccessGivenUp(out io.Writer, s node.Status) {
+	if g := s.AccessGivenUp; g.Shares+g.Lifts > 0 {
+		fmt.Fprintf(out, "Warning: the sites' copies were from different restores, so at least %d of the shares "+
+			"and %d of the liftings of walls were given up. Make again those that should stand.\n", g.Shares, g.Lifts)
+	}
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"quillmesh.dev/quillmesh/internal/identity/auth"
@@ -57,5 +58,43 @@ func TestARestoredClusterLetsInOnlyAdministratorsUntilItIsReopened(test *testing
 	for _, n := range nodes {
 		ann.at(n).says(agreement, "read", "contract")
 		leaver.at(n).refuses("revoked", "read", "contract")
+	}
+}
+
+func TestStatusAndReopenSayWhatMixedBackupsGaveUp(test *testing.T) {
+	test.Parallel()
+	t, nodes, as := startSecure(test)
+	root := as("root", auth.Administrator)
+	t.write("sale.txt", agreement)
+	root.says("", "import", "contract", "sale.txt")
+	root.says("", "wall", "ann", "--docs", "contract", "--name", "ann")
+	for _, n := range nodes {
+		root.at(n).says("", "disk", "save", n.Name+".tar.zst")
+	}
+	restore := func(copies ...string) {
+		t.check(nodes.Wipe())
+		for i, n := range nodes {
+			t.says("", "disk", "restore", copies[i]+".tar.zst", n.Data)
+		}
+		t.check(nodes.Start())
+		labtest.WaitReady(test, nodes)
+	}
+	restore(nodes[0].Name, nodes[1].Name, nodes[2].Name)
+	root.says("The cluster is open.", "reopen", "--yes")
+	root.says("", "wall", "ann", "--lift")
+	for _, guest := range []string{"bob", "cy"} {
+		root.says("", "share", "contract", "--name", guest)
+	}
+	root.at(nodes[2]).says("", "disk", "save", "later.tar.zst")
+
+	restore(nodes[0].Name, nodes[1].Name, "later")
+	const warning = "2 of the shares and 1 of the liftings of walls were given up"
+	for _, n := range nodes {
+		root.at(n).eventually(warning, "status")
+	}
+	root.refuses(warning, "reopen")
+	root.says(warning, "reopen", "--yes")
+	if out, err := root.try("status"); err != nil || strings.Contains(out, "given up") {
+		test.Errorf("once the cluster is open, status gives %v and\n%s", err, out)
 	}
 }

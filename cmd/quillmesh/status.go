@@ -84,6 +84,7 @@ func printStatus(out io.Writer, s node.Status, everyShard bool) {
 	for _, why := range s.Waiting {
 		fmt.Fprintf(out, "Waiting: %s\n", why)
 	}
+	printAccessGivenUp(out, s)
 	for _, warning := range s.Clocks {
 		fmt.Fprintf(out, "Warning: %s\n", warning)
 	}

@@ -12,6 +12,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/directory"
 	"quillmesh.dev/quillmesh/internal/node/placement"
+	"quillmesh.dev/quillmesh/internal/node/policy"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
@@ -33,8 +34,10 @@ type Status struct {
 	// FullCopyInSeconds estimates when the copying will end. It is absent if nothing is being copied, or some replica does not yet know what it lacks.
 	FullCopyInSeconds int64 `json:"full_copy_in_seconds,omitempty"`
 	// Restores are those of the whole cluster that keep out everyone but administrators, until one confirms them.
-	Restores []string     `json:"restores,omitempty"`
-	Format   FormatStatus `json:"format"`
+	Restores []string `json:"restores,omitempty"`
+	// AccessGivenUp is the shares and liftings of walls that were dropped, since the copies were from different restores.
+	AccessGivenUp policy.GivenUp `json:"access_given_up,omitzero"`
+	Format        FormatStatus   `json:"format"`
 	// Memory and Disk are those of the node that answers.
 	Memory MemoryStatus `json:"memory"`
 	Disk   DiskStatus   `json:"disk"`

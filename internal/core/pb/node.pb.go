@@ -1615,7 +1615,10 @@ type PolicyMessage_Lineage struct {
 	// Those that were confirmed, or that a change has followed.
 	Used []string `protobuf:"bytes,2,rep,name=used,proto3" json:"used,omitempty"`
 	// The list has every record that was confirmed before its node started.
-	Complete      bool `protobuf:"varint,3,opt,name=complete,proto3" json:"complete,omitempty"`
+	Complete bool `protobuf:"varint,3,opt,name=complete,proto3" json:"complete,omitempty"`
+	// What was dropped when its disputes with other lineages ended, until the cluster is reopened.
+	GivenUpShares uint32 `protobuf:"varint,4,opt,name=given_up_shares,json=givenUpShares,proto3" json:"given_up_shares,omitempty"`
+	GivenUpLifts  uint32 `protobuf:"varint,5,opt,name=given_up_lifts,json=givenUpLifts,proto3" json:"given_up_lifts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1669,6 +1672,20 @@ func (x *PolicyMessage_Lineage) GetComplete() bool {
 		return x.Complete
 	}
 	return false
+}
+
+func (x *PolicyMessage_Lineage) GetGivenUpShares() uint32 {
+	if x != nil {
+		return x.GivenUpShares
+	}
+	return 0
+}
+
+func (x *PolicyMessage_Lineage) GetGivenUpLifts() uint32 {
+	if x != nil {
+		return x.GivenUpLifts
+	}
+	return 0
 }
 
 // News has the records by which the stamp of its sender's list has just changed.
@@ -2030,7 +2047,7 @@ const file_internal_core_pb_node_proto_rawDesc = "" +
 	"\tlimit_day\x18\x1d \x01(\x04R\blimitDay\x1a>\n" +
 	"\bCounters\x12\x1a\n" +
 	"\baccounts\x18\x01 \x03(\rR\baccounts\x12\x16\n" +
-	"\x06totals\x18\x02 \x03(\x04R\x06totals\"\xe1\b\n" +
+	"\x06totals\x18\x02 \x03(\x04R\x06totals\"\xb0\t\n" +
 	"\rPolicyMessage\x12<\n" +
 	"\acompare\x18\x01 \x01(\v2 .quillmesh.PolicyMessage.CompareH\x00R\acompare\x12E\n" +
 	"\n" +
@@ -2054,11 +2071,13 @@ const file_internal_core_pb_node_proto_rawDesc = "" +
 	"\x05stamp\x18\x06 \x01(\x04R\x05stamp\x12\x18\n" +
 	"\arunning\x18\a \x01(\x03R\arunning\x12\x16\n" +
 	"\x06origin\x18\b \x01(\tR\x06origin\x12:\n" +
-	"\alineage\x18\t \x01(\v2 .quillmesh.PolicyMessage.LineageR\alineageJ\x04\b\x02\x10\x03\x1aU\n" +
+	"\alineage\x18\t \x01(\v2 .quillmesh.PolicyMessage.LineageR\alineageJ\x04\b\x02\x10\x03\x1a\xa3\x01\n" +
 	"\aLineage\x12\x1a\n" +
 	"\brestores\x18\x01 \x03(\tR\brestores\x12\x12\n" +
 	"\x04used\x18\x02 \x03(\tR\x04used\x12\x1a\n" +
-	"\bcomplete\x18\x03 \x01(\bR\bcomplete\x1aN\n" +
+	"\bcomplete\x18\x03 \x01(\bR\bcomplete\x12&\n" +
+	"\x0fgiven_up_shares\x18\x04 \x01(\rR\rgivenUpShares\x12$\n" +
+	"\x0egiven_up_lifts\x18\x05 \x01(\rR\fgivenUpLifts\x1aN\n" +
 	"\x04News\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x04R\x06before\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +

@@ -368,6 +368,7 @@ func (l fakePolicy) Complete() (complete bool) {
 func (l fakePolicy) Current() bool                      { return l.Complete() }
 func (l fakePolicy) AwaitCurrent(context.Context) error { return nil }
 func (l fakePolicy) AwaitFresh(context.Context) error   { return nil }
+func (l fakePolicy) GivenUp() policy.GivenUp            { return policy.GivenUp{} }
 func (l fakePolicy) UnconfirmedRestores() []string      { return nil }
 func (l fakePolicy) AsOf() time.Time                    { return time.Time{} }
 func (l fakePolicy) DoubtfulUntil() (time.Time, error)  { return time.Time{}, nil }

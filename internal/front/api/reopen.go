@@ -27,6 +27,7 @@ func (s *server) statusOfNode(ctx context.Context) node.Status {
 	status := s.node.Status(ctx)
 	if ids := s.policy.UnconfirmedRestores(); len(ids) > 0 && s.Verifier != nil {
 		status.Restores, status.Waiting = ids, append(status.Waiting, closedAfterRestore)
+		status.AccessGivenUp = s.policy.GivenUp()
 	}
 	return status
 }

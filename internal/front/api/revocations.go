@@ -30,6 +30,7 @@ type Policy interface {
 	AsOf() time.Time
 	DoubtfulUntil() (time.Time, error)
 	UnconfirmedRestores() []string
+	GivenUp() policy.GivenUp
 	Enforce(policy.Enforcer)
 }
 

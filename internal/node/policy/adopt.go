@@ -32,11 +32,12 @@ func (l *List) want(theirs *lineage, p purpose) {
 	}
 }
 
+func (r record) isShareOrLift() bool { return r.subject.rule != "" && !r.shutsOut }
+
 // mayLetIn reports whether a record can let someone in, or change which records do.
 // All others are safe to take from any list.
 func (r record) mayLetIn() bool {
-	isShareOrLift := r.subject.rule != "" && !r.shutsOut
-	return isShareOrLift || r.cutoff != nil || r.restore != "" || len(r.confirms) > 0
+	return r.isShareOrLift() || r.cutoff != nil || r.restore != "" || len(r.confirms) > 0
 }
 
 // takeFrom takes what it may of the records in a peer's answer, and reports whether it has held any back.
@@ -52,8 +53,10 @@ func (l *List) takeFrom(a answer, records []record) (isHeld bool) {
 	case w == nil || a.asked <= w.since || !slices.Equal(w.restores, a.lineage.restores):
 		return true
 	case w.purpose == toMerge:
+		defer l.countGivenUp(records)()
 		l.merge(a.lineage, records)
 	case a.lineage.complete: // Until then it may lack the record of a restore that is to close the cluster.
+		defer l.countGivenUp(records)()
 		l.adopt(records)
 	default:
 		return true

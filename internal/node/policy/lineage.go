@@ -25,11 +25,13 @@ type lineage struct {
 	restores []string // sorted
 	used     []string // those that were confirmed, or that a change has followed
 	complete bool
+	givenUp  GivenUp
 }
 
 // lineage is the list's own. The caller holds the lock.
 func (l *List) lineage() *lineage {
 	own := &lineage{restores: slices.Sorted(maps.Keys(l.restores.isConfirmed)), complete: l.Complete()}
+	own.givenUp = l.ownGivenUp()
 	for _, id := range own.restores {
 		if l.restores.isConfirmed[id] || l.cutoffs.lastFollowed >= id {
 			own.used = append(own.used, id)

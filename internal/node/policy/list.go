@@ -22,6 +22,7 @@ package policy
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -123,10 +124,12 @@ type List struct {
 	origin        origin
 	isOriginSaved bool // the disk has a note of one that is not inUse
 
-	mayBeGivenUp bool // its disk has been through a restore, and it is not yet complete
-	wanted       *wantedList
-	adoptedAt    time.Duration // as in a round
-	undeleted    []record      // given up, and still on the disk
+	mayBeGivenUp   bool // its disk has been through a restore, and it is not yet complete
+	wanted         *wantedList
+	adoptedAt      time.Duration // as in a round
+	undeleted      []record      // given up, and still on the disk
+	givenUp        givenUpNote
+	unsavedGivenUp *givenUpNote
 }
 
 var keyPrefix = []byte("n/policy/")
@@ -160,7 +163,7 @@ func Open(config Config) (*List, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reading the revocations, walls and shares: %w", err)
 	}
-	if err := cmp.Or(l.loadTrust(), l.loadOrigin()); err != nil {
+	if err := cmp.Or(l.loadTrust(), l.loadOrigin(), l.loadGivenUp()); err != nil {
 		return nil, fmt.Errorf("reading the revocations, walls and shares: %w", err)
 	}
 	l.mayBeGivenUp = len(l.restores.isConfirmed) > 0
@@ -387,6 +390,11 @@ func (l *List) save() error {
 	for _, r := range l.undeleted {
 		batch.Delete(r.key())
 	}
+	note := l.unsavedGivenUp
+	if note != nil {
+		row, _ := json.Marshal(note)
+		batch.Set(keyGivenUp, row)
+	}
 	for _, r := range l.unsaved {
 		batch.Set(r.key(), r.encoded)
 		saved = append(saved, r)
@@ -413,6 +421,9 @@ func (l *List) save() error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.isOriginSaved, l.undeleted = l.isOriginSaved && !settled, l.undeleted[deleted:]
+	if l.unsavedGivenUp == note {
+		l.unsavedGivenUp = nil
+	}
 	for _, r := range saved {
 		delete(l.unsaved, r.digest)
 		l.confirmSaved(r)

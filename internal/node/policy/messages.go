@@ -64,7 +64,10 @@ func compareMessage(r round, ours summary, covered Stamp) []byte {
 func differenceMessage(r round, running time.Duration, standing Standing, stamp Stamp, o origin, own *lineage, records []record) []byte {
 	difference := &pb.PolicyMessage_Difference{
 		Run: r.run, Asked: int64(r.asked), Running: int64(running), Standing: standing.encode(), Stamp: uint64(stamp), Records: encodeRecords(records),
-		Origin: string(o), Lineage: &pb.PolicyMessage_Lineage{Restores: own.restores, Used: own.used, Complete: own.complete},
+		Origin: string(o), Lineage: &pb.PolicyMessage_Lineage{
+			Restores: own.restores, Used: own.used, Complete: own.complete,
+			GivenUpShares: uint32(own.givenUp.Shares), GivenUpLifts: uint32(own.givenUp.Lifts),
+		},
 	}
 	return pb.Encode(&pb.PolicyMessage{Kind: &pb.PolicyMessage_Difference_{Difference: difference}})
 }
@@ -110,7 +113,8 @@ func decodeLineage(encoded *pb.PolicyMessage_Lineage) *lineage {
 	if encoded == nil {
 		return nil
 	}
-	return &lineage{encoded.Restores, encoded.Used, encoded.Complete}
+	givenUp := GivenUp{int(encoded.GivenUpShares), int(encoded.GivenUpLifts)}
+	return &lineage{encoded.Restores, encoded.Used, encoded.Complete, givenUp}
 }
 
 func encodeRecords(records []record) (encoded [][]byte) {

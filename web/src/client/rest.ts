@@ -447,6 +447,11 @@ export interface FormatStatus {
   on: number;
 }
 
+export interface GivenUp {
+  lifts: number;
+  shares: number;
+}
+
 export interface Heading {
   from: number;
   /** its computed clause number, which is not in the text */
@@ -1427,6 +1432,7 @@ export interface SpreadAnswer {
 }
 
 export interface Status {
+  access_given_up?: GivenUp;
   awaited?: AwaitedNode[];
   backfilled: boolean;
   clocks?: string[];

@@ -561,6 +561,11 @@ FormatStatus = TypedDict("FormatStatus", {
     "on": int,
 })
 
+GivenUp = TypedDict("GivenUp", {
+    "lifts": int,
+    "shares": int,
+})
+
 HistoryPatch = TypedDict("HistoryPatch", {
     "deleted": str,
     "inserted": str,
@@ -1193,6 +1198,7 @@ SpreadAnswer = TypedDict("SpreadAnswer", {
 })
 
 Status = TypedDict("Status", {
+    "access_given_up": NotRequired[GivenUp],
     "awaited": NotRequired[list[AwaitedNode]],
     "backfilled": bool,
     "clocks": NotRequired[list[str]],
