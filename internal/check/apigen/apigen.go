@@ -22,7 +22,12 @@ func Files(openAPI []byte) (map[string][]byte, error) {
 	if err := json.Unmarshal(openAPI, &api); err != nil {
 		return nil, fmt.Errorf("reading the description: %w", err)
 	}
-	goTypes, err := api.golang()
+	for _, name := range pythonNames {
+		if api.Components.Schemas[name] != nil {
+			return nil, fmt.Errorf("api.py needs the name %s for itself: give the type another in schemaNames", name)
+		}
+	}
+	goTypes, err := api.golang(keysInOrder(openAPI))
 	return map[string][]byte{
 		"client/rest/types.go":                goTypes,
 		"web/src/client/rest.ts":              api.typescript(),
@@ -81,6 +86,9 @@ func fieldsOf(schema *jsonschema.Schema) (fields []field) {
 	}
 	return fields
 }
+
+// about is its description, on one line, as a comment or a table's cell needs it.
+func (f field) about() string { return strings.Join(strings.Fields(f.Description), " ") }
 
 // nameOf gives the name of the schema that a reference leads to.
 func nameOf(reference *jsonschema.Schema) string {

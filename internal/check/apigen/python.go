@@ -17,8 +17,8 @@ var pythonOperations = []string{
 
 func (api description) python() []byte {
 	module := pythonModule{schemas: api.Components.Schemas, declared: map[string]bool{}}
-	for name := range inOrder(module.schemas) {
-		module.declare(name)
+	for name, schema := range inOrder(module.schemas) {
+		module.declare(name, schema)
 	}
 	for _, o := range api.operations() {
 		if slices.Contains(pythonOperations, o.OperationID) {
@@ -27,6 +27,9 @@ func (api description) python() []byte {
 	}
 	return fmt.Appendf(nil, pythonSource, notice, &module.types, &module.calls)
 }
+
+// pythonNames are those of the module, and of the language, that a type's name could hide.
+var pythonNames = []string{"ABC", "Any", "Calls", "False", "None", "NotRequired", "True", "TypedDict"}
 
 const pythonSource = `# %s
 """The API's types, and a method for each call."""
@@ -72,7 +75,7 @@ func (m *pythonModule) addCall(o operation) {
 			variable = "from_"
 		}
 		sent[in] = append(sent[in], fmt.Sprintf("%q: %s", name, variable))
-		switch argument := variable + ": " + m.typeOf(schema); {
+		switch argument := variable + ": " + m.typeOf(schema, goName(o.OperationID)+"_"+goName(name)); {
 		case !required:
 			named = append(named, argument+" | None = None")
 		case in == "body":
@@ -96,31 +99,36 @@ func (m *pythonModule) addCall(o operation) {
 	}
 	fmt.Fprintf(&m.calls, pythonCall,
 		strings.ToLower(capital.ReplaceAllString(o.OperationID, "_$0")), strings.Join(append(positional, named...), ",\n        "),
-		m.typeOf(o.Responses["200"].json()), o.Summary,
+		m.typeOf(o.Responses["200"].json(), goName(o.OperationID)+"_Answer"), o.Summary,
 		o.method, o.path, strings.Join(sent["path"], ", "), strings.Join(sent["query"], ", "), strings.Join(sent["body"], ", "))
 }
 
-func (m *pythonModule) typeOf(schema *jsonschema.Schema) string {
+// typeOf declares an object that has no name of its own under the given one, since Python cannot write it in place.
+func (m *pythonModule) typeOf(schema *jsonschema.Schema, name string) string {
 	switch {
 	case schema == nil:
 		return "None"
 	case schema.Ref != "":
-		return m.declare(nameOf(schema))
+		return m.declare(nameOf(schema), m.schemas[nameOf(schema)])
 	case schema.Items != nil:
-		return "list[" + m.typeOf(schema.Items) + "]"
+		return "list[" + m.typeOf(schema.Items, name) + "]"
+	case schema.Properties != nil:
+		return m.declare(name, schema)
+	case isMap(schema):
+		return "dict[str, " + m.typeOf(schema.AdditionalProperties, name) + "]"
 	}
 	return map[string]string{"string": "str", "integer": "int", "number": "float", "boolean": "bool", "object": "dict[str, Any]", "": "Any"}[schema.Type]
 }
 
 // declare writes a type after those that it uses. It is no class, since a class cannot have the field "from".
-func (m *pythonModule) declare(name string) string {
+func (m *pythonModule) declare(name string, schema *jsonschema.Schema) string {
 	if m.declared[name] {
 		return name
 	}
 	m.declared[name] = true
 	fields := ""
-	for _, f := range fieldsOf(m.schemas[name]) {
-		kind := m.typeOf(f.Schema)
+	for _, f := range fieldsOf(schema) {
+		kind := m.typeOf(f.Schema, name+"_"+goName(f.name))
 		if !f.required {
 			kind = "NotRequired[" + kind + "]"
 		}

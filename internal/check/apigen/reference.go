@@ -90,7 +90,7 @@ func describeFields(page *strings.Builder, heading string, fields []field) {
 		if f.required {
 			name = "**" + name + "**"
 		}
-		fmt.Fprintf(page, "| %s | %s | %s |\n", name, describeType(f.Schema), strings.ReplaceAll(f.Description, "|", `\|`))
+		fmt.Fprintf(page, "| %s | %s | %s |\n", name, describeType(f.Schema), strings.ReplaceAll(f.about(), "|", `\|`))
 	}
 }
 

@@ -2,6 +2,8 @@ package apigen
 
 import (
 	"fmt"
+	"regexp"
+	"strconv"
 	"strings"
 
 	"github.com/google/jsonschema-go/jsonschema"
@@ -15,12 +17,17 @@ func (api description) typescript() []byte {
 	return source
 }
 
+var typescriptIdentifier = regexp.MustCompile(`^[A-Za-z_]\w*$`)
+
 func typescriptObject(schema *jsonschema.Schema, indent string) string {
 	var lines strings.Builder
 	inner := indent + "  "
 	for _, f := range fieldsOf(schema) {
 		if f.Description != "" {
-			fmt.Fprintf(&lines, "%s/** %s */\n", inner, f.Description)
+			fmt.Fprintf(&lines, "%s/** %s */\n", inner, strings.ReplaceAll(f.about(), "*/", `*\/`))
+		}
+		if !typescriptIdentifier.MatchString(f.name) {
+			f.name = strconv.Quote(f.name)
 		}
 		if !f.required {
 			f.name += "?"

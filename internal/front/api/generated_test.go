@@ -6,7 +6,6 @@ import (
 	goparser "go/parser"
 	"go/token"
 	"go/types"
-	"strings"
 	"testing"
 	"time"
 
@@ -66,11 +65,7 @@ func TestANewRouteNeedsNoHandWrittenType(t *testing.T) {
 			"| **`matter_id`** | string | whose work it was |",
 		},
 	} {
-		for _, declaration := range declarations {
-			if !strings.Contains(strings.Join(strings.Fields(string(files[path])), " "), declaration) {
-				t.Errorf("%s lacks %s", path, declaration)
-			}
-		}
+		wantDeclared(t, files, path, declarations)
 	}
 
 	const use = `

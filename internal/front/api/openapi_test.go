@@ -78,6 +78,9 @@ func (api description) tighten(s *jsonschema.Schema) {
 	if s.Items != nil {
 		api.tighten(s.Items)
 	}
+	if s.AdditionalProperties != nil {
+		api.tighten(s.AdditionalProperties)
+	}
 }
 
 func TestOpenAPIDescribesWhatEachRouteTakesAndGives(t *testing.T) {

@@ -55,6 +55,7 @@ func (s schemas) of(example any) *jsonschema.Schema {
 	schema, err := jsonschema.ForType(reflect.TypeOf(example), &jsonschema.ForOptions{
 		TypeSchemas: map[reflect.Type]*jsonschema.Schema{
 			reflect.TypeFor[time.Time]():           {Type: "string", Format: "date-time"},
+			reflect.TypeFor[[]byte]():              {Type: "string", ContentEncoding: "base64"},
 			reflect.TypeFor[operation.HeldSlice](): {Type: "object"},
 		},
 	})
@@ -73,8 +74,8 @@ func (s schemas) refer(t reflect.Type, schema *jsonschema.Schema) *jsonschema.Sc
 	if t.Kind() == reflect.Int64 || t.Kind() == reflect.Uint64 {
 		schema.Format = "int64"
 	}
-	if isPointer && t.Kind() != reflect.Struct {
-		schema.Extra = object{"x-zero-counts": true} // 0, false or "" is not the same as leaving the field out.
+	if isPointer && (t.Kind() != reflect.Struct || t.Name() == "") {
+		schema.Extra = object{"x-zero-counts": true} // 0, false, "" or {} is not the same as leaving the field out.
 	}
 	if len(schema.Types) == 2 && schema.Types[0] == "null" {
 		schema.Type, schema.Types = schema.Types[1], nil
@@ -82,10 +83,14 @@ func (s schemas) refer(t reflect.Type, schema *jsonschema.Schema) *jsonschema.Sc
 	if schema.Items != nil {
 		schema.Items = s.refer(t.Elem(), schema.Items)
 	}
-	if schema.Properties == nil {
+	if t.Kind() == reflect.Map {
+		schema.AdditionalProperties = s.refer(t.Elem(), schema.AdditionalProperties)
 		return schema
 	}
 	schema.AdditionalProperties = nil
+	if schema.Properties == nil {
+		return schema
+	}
 	for _, field := range reflect.VisibleFields(t) {
 		tag, _, _ := strings.Cut(field.Tag.Get("json"), ",")
 		if name := cmp.Or(tag, field.Name); schema.Properties[name] != nil {

@@ -952,20 +952,7 @@ export interface PrintedSection {
 
 export interface Printout {
   /** what each picture, text box, equation or embedded file shows, and the pictures of each note, by ID */
-  objects: { [key: string]: {
-    /** page or pages: the number that stands here */
-    count?: string;
-    /** the shares of the picture that are cut off at its left, top, right and bottom */
-    crop?: number[];
-    height?: number;
-    /** a name in pictures */
-    picture?: string;
-    text?: string;
-    /** what stands here that no browser can draw, such as a chart */
-    undrawn?: string;
-    /** in points */
-    width?: number;
-  }[] };
+  objects: { [key: string]: PrintedRun[] };
   /** data URLs, by name */
   pictures: { [key: string]: string };
   sections: PrintedSection[];
@@ -1477,13 +1464,7 @@ export interface StructureAnswer {
   staleness_ms: number;
   /** false if the whole document is plain text */
   structured: boolean;
-  tables?: { [key: string]: {
-    borders: boolean;
-    from: number;
-    to: number;
-    /** in points */
-    widths: number[];
-  } };
+  tables?: { [key: string]: TableView };
   version: string;
   /** the document came from a Word file */
   word: boolean;
@@ -1609,6 +1590,14 @@ export interface SuggestionsAnswer {
   suggestions: Suggestion[];
   /** that the offsets refer to; the same for all the pages of a list */
   version: string;
+}
+
+export interface TableView {
+  borders: boolean;
+  from: number;
+  to: number;
+  /** in points */
+  widths: number[];
 }
 
 export interface Thread {

@@ -43,12 +43,57 @@ AwaitedNode = TypedDict("AwaitedNode", {
     "site": str,
 })
 
+BatchAnswer_Results = TypedDict("BatchAnswer_Results", {
+    "code": NotRequired[str],
+    "current": NotRequired[Wording],
+    "day": NotRequired[str],
+    "detail": NotRequired[str],
+    "duplicate": NotRequired[bool],
+    "id": NotRequired[str],
+    "overlap": NotRequired[bool],
+    "owner": NotRequired[str],
+    "retry_after": NotRequired[int],
+    "state": NotRequired[str],
+    "status": int,
+    "title": NotRequired[str],
+    "to_check": NotRequired[int],
+    "tokens": NotRequired[int],
+    "type": NotRequired[str],
+    "version": NotRequired[str],
+})
+
 BatchAnswer = TypedDict("BatchAnswer", {
-    "results": list[dict[str, Any]],
+    "results": list[BatchAnswer_Results],
+})
+
+Copy = TypedDict("Copy", {
+    "from": int,
+    "to": int,
+    "version": str,
+})
+
+EditPatch = TypedDict("EditPatch", {
+    "at": int,
+    "copy": NotRequired[Copy],
+    "delete": NotRequired[int],
+    "insert": NotRequired[str],
+})
+
+BatchRequest_Edits = TypedDict("BatchRequest_Edits", {
+    "author": NotRequired[str],
+    "base": str,
+    "compared": NotRequired[bool],
+    "doc": str,
+    "id": str,
+    "mode": NotRequired[str],
+    "patches": list[EditPatch],
+    "reason": NotRequired[str],
+    "reservation": NotRequired[str],
+    "tokens": NotRequired[int],
 })
 
 BatchRequest = TypedDict("BatchRequest", {
-    "edits": list[dict[str, Any]],
+    "edits": list[BatchRequest_Edits],
 })
 
 BeginSignInAnswer = TypedDict("BeginSignInAnswer", {
@@ -118,7 +163,7 @@ SliceObject = TypedDict("SliceObject", {
 SliceParagraph = TypedDict("SliceParagraph", {
     "ids": NotRequired[list[str]],
     "like": NotRequired[str],
-    "props": NotRequired[dict[str, Any]],
+    "props": NotRequired[dict[str, str]],
 })
 
 Operation = TypedDict("Operation", {
@@ -131,37 +176,31 @@ Operation = TypedDict("Operation", {
     "id": NotRequired[str],
     "if": NotRequired[dict[str, Any]],
     "kind": NotRequired[str],
-    "look": NotRequired[dict[str, Any]],
+    "look": NotRequired[dict[str, str]],
     "object": NotRequired[SliceObject],
     "of": NotRequired[str],
     "old": NotRequired[str],
     "op": str,
     "order": NotRequired[int],
     "paragraph": NotRequired[SliceParagraph],
-    "props": NotRequired[dict[str, Any]],
+    "props": NotRequired[dict[str, str]],
     "seen": NotRequired[SliceParagraph],
     "set": NotRequired[dict[str, Any]],
     "side": NotRequired[str],
     "target": NotRequired[str],
     "text": NotRequired[str],
     "to": NotRequired[int],
-    "was": NotRequired[dict[str, Any]],
-})
-
-Copy = TypedDict("Copy", {
-    "from": int,
-    "to": int,
-    "version": str,
+    "was": NotRequired[dict[str, str]],
 })
 
 SliceRun = TypedDict("SliceRun", {
     "length": int,
-    "look": NotRequired[dict[str, Any]],
+    "look": NotRequired[dict[str, str]],
 })
 
 Slice = TypedDict("Slice", {
     "document": str,
-    "kinds": NotRequired[dict[str, Any]],
+    "kinds": NotRequired[dict[str, str]],
     "last": NotRequired[SliceParagraph],
     "objects": NotRequired[list[SliceObject]],
     "paragraphs": NotRequired[list[SliceParagraph]],
@@ -288,8 +327,8 @@ ClauseParagraph = TypedDict("ClauseParagraph", {
 
 SuggestedFormat = TypedDict("SuggestedFormat", {
     "from": int,
-    "look": NotRequired[dict[str, Any]],
-    "paragraph": NotRequired[dict[str, Any]],
+    "look": NotRequired[dict[str, str]],
+    "paragraph": NotRequired[dict[str, str]],
     "to": int,
 })
 
@@ -523,13 +562,6 @@ DrainRequest = TypedDict("DrainRequest", {
 Dropped = TypedDict("Dropped", {
     "count": int,
     "what": str,
-})
-
-EditPatch = TypedDict("EditPatch", {
-    "at": int,
-    "copy": NotRequired[Copy],
-    "delete": NotRequired[int],
-    "insert": NotRequired[str],
 })
 
 EditRequest = TypedDict("EditRequest", {
@@ -885,6 +917,11 @@ SentComment = TypedDict("SentComment", {
     "text": str,
 })
 
+PreviewAnswer_Withheld = TypedDict("PreviewAnswer_Withheld", {
+    "comments": int,
+    "suggestions": int,
+})
+
 PreviewAnswer = TypedDict("PreviewAnswer", {
     "changes": list[SentChange],
     "comments": list[SentComment],
@@ -893,7 +930,7 @@ PreviewAnswer = TypedDict("PreviewAnswer", {
     "unmarked": NotRequired[bool],
     "version": str,
     "warning": NotRequired[str],
-    "withheld": dict[str, Any],
+    "withheld": PreviewAnswer_Withheld,
 })
 
 PrintedRun = TypedDict("PrintedRun", {
@@ -928,8 +965,8 @@ PrintedSection = TypedDict("PrintedSection", {
 })
 
 Printout = TypedDict("Printout", {
-    "objects": dict[str, Any],
-    "pictures": dict[str, Any],
+    "objects": dict[str, list[PrintedRun]],
+    "pictures": dict[str, str],
     "sections": list[PrintedSection],
 })
 
@@ -1120,7 +1157,7 @@ ShardStatus = TypedDict("ShardStatus", {
     "given_up": NotRequired[int],
     "lacks_audit_log": NotRequired[bool],
     "lacks_texts": NotRequired[bool],
-    "lag": NotRequired[dict[str, Any]],
+    "lag": NotRequired[dict[str, int]],
     "moving_to": NotRequired[str],
     "node": str,
     "quota": int,
@@ -1225,6 +1262,13 @@ StructureAck = TypedDict("StructureAck", {
     "version": str,
 })
 
+TableView = TypedDict("TableView", {
+    "borders": bool,
+    "from": int,
+    "to": int,
+    "widths": list[float],
+})
+
 StructureAnswer = TypedDict("StructureAnswer", {
     "length": int,
     "next": NotRequired[int],
@@ -1232,7 +1276,7 @@ StructureAnswer = TypedDict("StructureAnswer", {
     "stale": bool,
     "staleness_ms": int,
     "structured": bool,
-    "tables": NotRequired[dict[str, Any]],
+    "tables": NotRequired[dict[str, TableView]],
     "version": str,
     "word": bool,
 })
