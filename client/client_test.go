@@ -191,7 +191,7 @@ func TestAWatchResumesElsewhere(t *testing.T) {
 }
 
 func TestApply(t *testing.T) {
-	if got, ok := Apply("§1 may 𝄞", []Patch{{0, 0, "«"}, {3, 3, "shall"}, {8, 0, "»"}}); !ok || got != "«§1 shall 𝄞»" {
+	if got, ok := Apply("§1 may 𝄞", []Patch{{At: 0, Delete: 0, Insert: "«"}, {At: 3, Delete: 3, Insert: "shall"}, {At: 8, Delete: 0, Insert: "»"}}); !ok || got != "«§1 shall 𝄞»" {
 		t.Errorf("got %q, %v", got, ok)
 	}
 	for _, bad := range [][]Patch{{{At: 3}}, {{At: 1, Delete: 2}}, {{At: 1}, {At: 0}}, {{Delete: -1}}} {

@@ -7,14 +7,12 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+
+	"quillmesh.dev/quillmesh/client/rest"
 )
 
 // Patch replaces Delete characters at an offset. Offsets and lengths count Unicode code points.
-type Patch struct {
-	At     int    `json:"at"`
-	Delete int    `json:"delete,omitempty"`
-	Insert string `json:"insert,omitempty"`
-}
+type Patch = rest.Patch
 
 // Edit is patches that apply together or not at all.
 type Edit struct {

@@ -9,6 +9,8 @@ import (
 	"net/http"
 	"net/url"
 	"time"
+
+	"quillmesh.dev/quillmesh/client/rest"
 )
 
 // HistoryEntry is one change to a document.
@@ -28,10 +30,7 @@ type HistoryEntry struct {
 }
 
 // HistoryPatch is some words as their author saw them, and what took their place.
-type HistoryPatch struct {
-	Deleted  string `json:"deleted"`
-	Inserted string `json:"inserted"`
-}
+type HistoryPatch = rest.HistoryPatch
 
 // HistoryFilter picks entries. Its zero value picks every change.
 type HistoryFilter struct {

@@ -6,6 +6,8 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+
+	"quillmesh.dev/quillmesh/client/rest"
 )
 
 // Pool is one day of the token pool, as one site knows it.
@@ -22,13 +24,7 @@ type Pool struct {
 }
 
 // Charge is one row of the ledger.
-type Charge struct {
-	Doc    string `json:"doc"`
-	ID     string `json:"id"`
-	Tokens int64  `json:"tokens"`
-	Call   string `json:"call,omitempty"` // the ID of the model call that it pays for, if any
-	Model  string `json:"model,omitempty"`
-}
+type Charge = rest.ChargeAnswer
 
 // Pool returns the pool for a day, such as an Ack's, or for today if day is "".
 func (c *Client) Pool(ctx context.Context, day string) (p Pool, err error) {

@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"net/url"
 	"time"
+
+	"quillmesh.dev/quillmesh/client/rest"
 )
 
 // Mode says how an edit meets the changes that its author has not seen.
@@ -30,11 +32,7 @@ const (
 )
 
 // Wording is a range of a document, and its text.
-type Wording struct {
-	From int    `json:"from"`
-	To   int    `json:"to"`
-	Text string `json:"text"`
-}
+type Wording = rest.Wording
 
 // Byline says who made a suggestion or a remark, and when.
 type Byline struct {
@@ -66,18 +64,10 @@ type Suggestion struct {
 }
 
 // InPart has a suggestion's old words with some of those around them, and the offset at which they begin there. ID is that of the note.
-type InPart struct {
-	ID   string `json:"id"`
-	Text string `json:"text"`
-	At   int    `json:"at"`
-}
+type InPart = rest.InPart
 
 // Beneath names the words that begin at an offset in another suggestion's new ones.
-type Beneath struct {
-	ID  string `json:"id"`
-	At  int    `json:"at"`
-	Old string `json:"old"`
-}
+type Beneath = rest.Beneath
 
 // SuggestedFormat has the keys that change in the look of some words, or in the paragraph that ends at From. An empty value removes one.
 type SuggestedFormat struct {
@@ -88,12 +78,7 @@ type SuggestedFormat struct {
 }
 
 // SuggestedObject is a note, a picture, a link or the like.
-type SuggestedObject struct {
-	ID     string `json:"id"`
-	Kind   string `json:"kind"`
-	Change string `json:"change"`         // "added", "moved" or "removed"
-	Text   string `json:"text,omitempty"` // the words of a note, or the address of a link
-}
+type SuggestedObject = rest.SuggestedObject
 
 type SuggestedPatch struct {
 	At  int    `json:"at"`
@@ -147,10 +132,7 @@ type Rival struct {
 }
 
 // SideWording is a conflict's whole range, as it would read had only one side written. A side is one author's edits, each based on the one before.
-type SideWording struct {
-	Author string `json:"author"`
-	Text   string `json:"text"`
-}
+type SideWording = rest.ConflictWording
 
 // Page is part of a list. All the pages of a list show the same version, to which their offsets refer.
 type Page[T any] struct {

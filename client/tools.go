@@ -6,16 +6,12 @@ import (
 	"net/url"
 	"strconv"
 	"time"
+
+	"quillmesh.dev/quillmesh/client/rest"
 )
 
 // Heading opens a section of a document, which runs from From to To.
-type Heading struct {
-	Level int    `json:"level"`
-	Label string `json:"label,omitempty"` // its computed clause number, which is not in the text
-	Title string `json:"title"`
-	From  int    `json:"from"`
-	To    int    `json:"to"`
-}
+type Heading = rest.Heading
 
 // Outline is a page of a document's headings.
 type Outline struct {
@@ -40,15 +36,7 @@ func (c *Client) Outline(ctx context.Context, doc string, options OutlineOptions
 }
 
 // Match is one place where some words occur.
-type Match struct {
-	From    int    `json:"from"`
-	To      int    `json:"to"`
-	Before  string `json:"before"`
-	Text    string `json:"text"`
-	After   string `json:"after"`
-	Heading string `json:"heading,omitempty"`
-	Label   string `json:"label,omitempty"` // the computed number of its paragraph
-}
+type Match = rest.Match
 
 // Found is a page of matches.
 type Found struct {

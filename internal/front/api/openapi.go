@@ -148,7 +148,7 @@ func (r route) operation(schemas schemas) object {
 	switch r.answer.(type) {
 	case nil:
 		responses["204"] = object{"description": "Done"}
-	case createAnswer:
+	case createAnswer, turnAnswer, replyAnswer:
 		responses["201"] = object{"description": "Created", "content": schemas.content(r.answer)}
 		responses["200"] = object{"description": "It existed", "content": schemas.content(r.answer)}
 	case importAnswer:

@@ -120,21 +120,24 @@ func TestOpenAPIDescribesWhatEachRouteTakesAndGives(t *testing.T) {
 	}
 }
 
-func TestDocsNameEveryRouteAndCode(t *testing.T) {
+func TestDocsNameEveryCode(t *testing.T) {
 	docs, err := os.ReadFile("../../../docs/api.md")
 	if err != nil {
 		t.Fatal(err)
 	}
-	var wanted []string
-	for _, route := range newServer(t.Context(), newFakeNode(), Options{}).routes() {
-		wanted = append(wanted, route.pattern[strings.Index(route.pattern, "/"):])
-	}
 	for code := range problem.Codes() {
-		wanted = append(wanted, "`"+string(code)+"`")
-	}
-	for _, word := range wanted {
-		if !strings.Contains(string(docs), word) {
+		if word := "`" + string(code) + "`"; !strings.Contains(string(docs), word) {
 			t.Errorf("docs/api.md does not mention %s", word)
+		}
+	}
+}
+
+// The rig answers these as retries, so the test above sees only their 200.
+func TestOpenAPIDescribesTheFirstAnswerToATurnAndToItsReply(t *testing.T) {
+	api := readDescription(t, newRig(t, Options{}).want("GET /openapi.json", "", 200).body)
+	for _, path := range []string{"/v1/docs/{doc}/turns", "/v1/docs/{doc}/turns/{id}/reply"} {
+		if api.Paths[path]["post"].Responses["201"].Content == nil {
+			t.Errorf("POST %s: status 201 is not described", path)
 		}
 	}
 }

@@ -2,69 +2,36 @@
 
 import type { Client } from "./client";
 import { docPath, idInPath } from "./path";
-import type { Recognised, ReplyCounts } from "./rest";
+import type * as rest from "./rest";
 import type { Suggestion } from "./review";
 
 /** What a person should know of their last answer before a turn is tracked against it. */
-export type Caution = Pick<ReplyCounts, "unmarked" | "warning">;
+export type Caution = Pick<Received, "unmarked" | "warning">;
 
 /** `suggestions` includes those that are `untracked`. */
-export interface Received extends Caution {
-  suggestions: number;
-  untracked: number;
-  comments: number;
-}
+export type Received = rest.ReplyCounts;
 
-export interface Turn {
-  id: string;
-  version: string;
-  time: string;
-  by: string;
-  as: string;
+export interface Turn extends rest.Turn {
   /** What it was tracked against. */
   against: "import" | "none" | "reply";
-  replies: (Received & { id: string; time: string; by: string })[];
 }
 
-export interface Turns {
+export interface Turns extends rest.TurnsAnswer {
   /** Oldest first. */
   turns: Turn[];
-  /** No reply has come yet, so a turn must say what it is `against`. */
-  needs_against: boolean;
-  /** The document came from a Word file. */
-  imported: boolean;
 }
 
-export interface TurnTerms {
+export interface TurnTerms extends Pick<rest.TurnRequest, "as" | "against" | "force"> {
   /** The name under which our changes are tracked. */
   as: string;
   /** `import` if the imported file was theirs, or `none` for a first draft of our own. */
   against?: "import" | "none";
-  /** Even if a conflict or an item to check is open. */
-  force?: boolean;
 }
 
 /** The tracked changes and the comments of the file that a turn would be. */
-export interface TurnPreview extends Caution {
-  version: string;
+export interface TurnPreview extends Omit<rest.PreviewAnswer, "overruled">, Partial<Pick<rest.PreviewAnswer, "overruled">> {
   /** An object reads as U+FFFC. With `format`, only the formatting changes. */
-  changes: {
-    author: string;
-    ours: boolean;
-    old: string;
-    new: string;
-    before: string;
-    after: string;
-    part?: Suggestion["part"];
-    format?: boolean;
-  }[];
-  /** Some changes are left out. */
-  cut: boolean;
-  comments: { author: string; text: string; quote: string; replies: { author: string; text: string }[] }[];
-  /** Their undecided changes that go out as rejected by us, since we have changed or moved their words. */
-  overruled?: { author: string; text: string; outdated: boolean }[];
-  /** Counts our undecided suggestions and our internal comments. */
-  withheld: { suggestions: number; comments: number };
+  changes: (rest.SentChange & { part?: Suggestion["part"] })[];
 }
 
 /** One document's negotiation. Every request is repeated, at any site, until it has a definite answer, and takes effect once. */
@@ -101,8 +68,8 @@ export class Negotiation {
   }
 
   /** Is `whichTurn` with how that was told, and whether it is the very file that we sent. */
-  recognise(file: Blob, signal?: AbortSignal): Promise<Recognised> {
-    return this.client.call<Recognised>(`${docPath(this.doc)}/which-turn`, { method: "POST", body: file }, signal);
+  recognise(file: Blob, signal?: AbortSignal): Promise<rest.Recognised> {
+    return this.client.call<rest.Recognised>(`${docPath(this.doc)}/which-turn`, { method: "POST", body: file }, signal);
   }
 
   /** Makes suggestions of the changes in their file. `force` takes even one that does not seem to be a reply. */

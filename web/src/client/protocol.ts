@@ -1,33 +1,21 @@
 // The shapes of the HTTP API (docs/api.md). Every offset here counts code points.
 
+import type * as rest from "./rest";
 import type { Slice, StructureOperation } from "./structure";
 
-export interface Patch {
-  at: number;
-  delete?: number;
-  insert?: string;
-  /** In an edit of structure, either of these may take the place of `insert`. */
+export interface Patch extends Omit<rest.StructurePatch, "slice"> {
+  /** In an edit of structure, this or `copy` may take the place of `insert`. */
   slice?: Slice;
-  copy?: { version: string; from: number; to: number };
 }
 
 /** How an edit meets the changes that its author has not seen: see docs/review.md. */
 export type Mode = "merge" | "suggest" | "if_unchanged";
 
-export interface Edit {
-  id: string;
-  base: string;
+export interface Edit extends Omit<rest.StructureRequest, "patches" | "operations"> {
   patches: Patch[];
-  tokens?: number;
-  reservation?: string;
-  author?: string;
   mode?: Mode;
-  reason?: string;
   /** These make it an edit of structure: see docs/structure.md. */
   operations?: StructureOperation[];
-  exact?: boolean;
-  retypes?: boolean;
-  undo?: boolean;
 }
 
 /** Where an edit is sent, within its document. */
@@ -40,47 +28,20 @@ export const typistMark = "/keys/";
 export const isTypist = (writer: string) => writer.includes(typistMark);
 
 /** An edit by quotation. `old` must occur once in the text at `base`, or once between `from` and `to`. */
-export interface Replacement extends Omit<Edit, "patches" | "operations" | "exact" | "retypes" | "undo"> {
-  old: string;
-  new: string;
-  from?: number;
-  to?: number;
+export interface Replacement extends rest.ReplaceRequest {
+  mode?: Mode;
 }
 
-export interface Ack {
-  id: string;
-  version: string;
-  duplicate: boolean;
+export interface Ack extends rest.StructureAck {
   /** Only `applied` has changed the text. The others mean that a suggestion was recorded. */
   state: "applied" | "pending" | "outdated" | "rejected";
-  /** What stands in the place of an outdated edit's words, at `version`. */
-  current?: { from: number; to: number; text: string };
-  overlap?: boolean;
-  /** The URL of the node that the edit was passed on to, if any. */
-  owner?: string;
-  /** How many items it added to the list To check. */
-  to_check?: number;
-  /** What its slices had, and could not bring. */
-  dropped?: { what: string; count: number }[];
-  tokens?: number;
-  day?: string;
 }
 
-export interface Snapshot {
-  version: string;
-  text: string;
-}
+export type Snapshot = Pick<Reading, "version" | "text">;
 
-export interface Status {
-  version: string;
-  stale: boolean;
-  staleness_ms: number;
-}
+export type Status = Pick<Reading, "version" | "stale" | "staleness_ms">;
 
-export interface Reading extends Snapshot, Status {
-  length: number;
-  site: string;
-}
+export type Reading = rest.ReadAnswer;
 
 export interface WatchedEdit {
   id?: string;
@@ -102,23 +63,13 @@ export interface ChangeEvent {
   edits: WatchedEdit[];
 }
 
-export interface CatchUpRequest {
-  since: string;
-  after?: string;
+export interface CatchUpRequest extends Pick<rest.CatchUpRequest, "since" | "after"> {
   /** The client's edits that `since` lacks, exactly as they were sent. */
   own: Edit[];
 }
 
 /** Three lists of patches that lead, in this order, from `since` to `version`. */
-export interface CatchUp {
-  version: string;
-  /** Every deletion from the text at `since`, and everyone else's inserts. */
-  others: Patch[];
-  /** All that the client's edits inserted. */
-  own: Patch[];
-  /** The characters of `own` that have been deleted since. */
-  own_deleted: Patch[];
-}
+export type CatchUp = Omit<rest.CatchUpAnswer, "stale">;
 
 export interface Cursor {
   id: string;
@@ -142,103 +93,39 @@ export type RangeEvent =
   | { type: "change"; data: ChangeEvent & { from: number } }
   | { type: "status"; data: Status & { from: number } };
 
-export interface Passage {
-  from: number;
-  to: number;
-  author: string;
-  agent?: boolean;
-  overlap?: boolean;
-}
+export type Passage = rest.Passage;
 
-export interface NamedVersion {
-  name: string;
-  version: string;
-  author: string;
-  /** When it was named, unless that was before release 0.3. */
-  time?: string;
-}
+export type NamedVersion = rest.Dated;
 
-export interface Redline {
-  from: string;
-  to: string;
-  changes: { at: number; new_at: number; deleted?: string; inserted?: string }[] | null;
-}
+export type Redline = Omit<rest.RedlineAnswer, "stale">;
 
-export interface Me {
-  name: string;
+export interface Me extends Omit<rest.MeAnswer, "docs"> {
   role: "reader" | "editor" | "agent" | "administrator";
-  secure: boolean;
-  real_name?: string;
-  /** The author of this caller's edits. */
-  author?: string;
-  /** Given if the request named a `doc`. */
-  may_edit?: boolean;
-  suggest_only?: boolean;
 }
 
 /** A line of the list of documents. */
-export interface Listed {
-  name: string;
-  title?: string;
-  changed?: string;
-}
+export type Listed = rest.ListedDocument;
 
 /** Lets a name or a group have one document. The ID is the caller's choice, and cannot be used again. */
-export interface Share {
+export interface Share extends rest.ShareRequest {
   id: string;
-  name?: string;
-  group?: string;
   role: "reader" | "editor";
 }
 
-export interface Node {
-  site: string;
-  url: string;
-}
+export type Node = Required<Pick<rest.Member, "site" | "url">>;
 
-export interface ClusterView {
-  site: string;
-  ready: boolean;
-  /** What the site waits for, and what an operator can do. */
-  waiting?: string[];
-  /** How many shards take no edits there. */
-  waiting_shards?: number;
-  sites: {
-    name: string;
-    up: boolean;
-    relayed?: boolean;
-    awaited?: boolean;
-    rtt_ms: number;
-    lag_ms: number;
-    nodes: { name: string; up: boolean }[] | null;
-  }[];
-}
+export type ClusterView = rest.ClusterAnswer;
 
-export interface Usage {
-  day: string;
-  limit: number;
-  spent: number;
-  held: number;
-  stale: boolean;
-  sites: { name: string; spent: number }[] | null;
-  agents: { name: string; spent: number }[] | null;
-}
+export type Usage = rest.UsageAnswer;
 
 /** Keeps names and groups out of some documents. Its ID is the caller's choice, and cannot be used again. */
-export interface Wall {
+export interface Wall extends rest.WallRequest {
   id: string;
-  docs: string[];
-  names?: string[];
-  groups?: string[];
-  reason?: string;
   by?: string;
 }
 
 /** How far a wall or a revocation has got. */
-export interface Spread {
-  /** The sites that do not have it yet. One that is cut off goes on serving what it had. */
-  waiting: string[];
-}
+export type Spread = Pick<rest.SpreadAnswer, "waiting">;
 
 /** An answer other than success. After a 4xx nothing was applied or charged, unless it is an `Uncertain`. */
 export class Problem extends Error {

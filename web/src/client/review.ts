@@ -4,7 +4,8 @@ import type { Client } from "./client";
 import type { Query } from "./link";
 import { docPath, idInPath } from "./path";
 import type { Ack, Snapshot } from "./protocol";
-import type { ItemToCheck, Slice, StructureOperation, Values } from "./structure";
+import type * as rest from "./rest";
+import type { ItemToCheck, Slice, StructureOperation } from "./structure";
 
 export interface Page<T> {
   /** The same for all the pages of a document's list. */
@@ -16,100 +17,33 @@ export interface Page<T> {
 /** An item of a list, with the version that its offsets refer to. */
 export type AtVersion<T> = T & { version: string };
 
-export interface Byline {
-  id: string;
-  author: string;
-  agent: boolean;
-  time: string;
-}
+export type Byline = Pick<rest.Reply, "id" | "author" | "agent" | "time">;
 
-export interface Suggestion extends Byline {
+export interface Suggestion extends Omit<rest.Suggestion, "patches" | "in"> {
   state: "pending" | "outdated";
-  reason: string;
-  patches: { at: number; old: string; new: string; slice?: Slice; labels?: string[] }[];
-  /** It came in the other side's reply to a turn. */
-  theirs?: boolean;
-  /** They made it without tracking it. */
-  untracked?: boolean;
-  /** It deletes some of another suggestion's new words, and its own patch is empty. */
-  on?: { id: string; at: number; old: string };
+  patches: (Omit<rest.SuggestedPatch, "slice"> & { slice?: Slice })[];
   /** It is about the words of a note, a header or a footer. Its patch quotes those, and is `at` the note's mark. */
   part?: "footnote" | "endnote" | "header" | "footer";
   /** With `part`: that part's words around the patch, and the patch's offset in them. */
-  in?: { id?: string; text: string; at: number };
-  /** What it sets on words that stay, or on the paragraph that ends at `from`. An empty value removes a property. */
-  formats?: { from: number; to: number; look?: Values; paragraph?: Values }[];
-  /** `text` has the words of a note that it adds, or the address of a link. */
-  objects?: { id: string; kind: string; change: "added" | "moved" | "removed"; text?: string }[];
-  /** Some of its slices, formats or objects are left out. */
-  cut?: boolean;
+  in?: Omit<rest.InPart, "id"> & { id?: string };
+  objects?: (rest.SuggestedObject & { change: "added" | "moved" | "removed" })[];
 }
 
-export interface Reply extends Byline {
-  text: string;
-  /** Whether it goes to the other side in a Word file. A reply goes only if its comment does. */
-  external: boolean;
-  /** It came in a Word file, so nobody here is its author. */
-  from_file: boolean;
-  /** How often its author has changed it. */
-  revision: number;
-  /** Its file may have been another deal's, so any person may say whether it is external. */
-  in_doubt?: boolean;
-}
+export type Reply = rest.Reply;
 
-export interface Comment extends Reply {
-  from: number;
-  to: number;
-  /** Its range is a guess, since it is from before 0.3 and its first and last characters have gone. */
-  unsure?: boolean;
-  quote: string;
-  resolved: boolean;
-  resolved_by?: string;
-  replies: Reply[] | null;
-}
+export type Comment = rest.Thread;
 
-export interface Conflict {
-  id: string;
-  from: number;
-  to: number;
-  original: string;
-  rivals: { id: string; author: string; text: string; deleted?: string; scattered?: boolean }[];
-  /** The whole range as it would read had only one side written: one author's edits, each based on the one before. */
-  wordings: { author: string; text: string }[];
-  /** The whole range as it read before any side wrote. A crowded conflict lacks it. */
-  before?: string;
-  /** Words may be missing from `original`, a rival or a wording. Settling with those would delete them. */
-  cut?: boolean;
-  /** The original's formatting and cells are no longer known. Only a list with `check_structure` says so. */
-  words_only?: boolean;
-}
+export type Conflict = rest.Conflict;
 
-export interface HistoryEntry extends Byline {
-  tokens: number;
+export interface HistoryEntry extends rest.HistoryEntry {
   state: "applied" | "accepted" | "rejected" | "outdated";
-  decided_by?: string;
-  /** Why it was rejected, if the reviewer said. */
-  rejection?: string;
-  reason?: string;
-  formatting?: boolean;
-  /** With `runs`: the time of the first edit of a run of typing. */
-  since?: string;
-  /** The document just after this change, for `textAt` and `restore`. */
-  version: string;
-  patches: { deleted: string; inserted: string }[] | null;
 }
 
-export interface Decided {
+export interface Decided extends rest.DecisionAnswer {
   state: "accepted" | "rejected";
-  version: string;
 }
 
-export interface Reverted {
-  id: string;
-  version: string;
-  /** The IDs of the suggestions that would undo the work. */
-  suggestions: string[] | null;
-}
+export type Reverted = Omit<rest.RevertAnswer, "duplicate">;
 
 export interface ListOptions {
   /** Only the items that begin in this range, or for history the changes that made it. */
