@@ -43,7 +43,7 @@ type BatchAnswer struct {
 		Status     int      `json:"status"` // what the edit would have got alone: with 200 or 202 come the fields of an acknowledgement, and otherwise those of an error
 		ID         string   `json:"id,omitzero"`
 		Version    string   `json:"version,omitzero"`
-		Tokens     int64    `json:"tokens,omitzero"`
+		Tokens     *int64   `json:"tokens,omitzero"`
 		Day        string   `json:"day,omitzero"`
 		Duplicate  bool     `json:"duplicate,omitzero"`
 		Overlap    bool     `json:"overlap,omitzero"`
