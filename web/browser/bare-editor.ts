@@ -5,13 +5,13 @@ import { newTypist, pause } from "../src/client/client";
 import { EditorContext } from "../src/editor/context";
 import { Formatter } from "../src/structure/formatter";
 import { Looks } from "../src/structure/looks";
-import type { Styles } from "../src/structure/protocol";
+import type { Styles } from "../src/api/layout";
 import { Structured } from "../src/structure/structured";
 import type { Change } from "../src/sync/change";
 import { Sync } from "../src/sync/sync";
-import { FlatText } from "../src/view/flat-text";
+import { FlatText } from "../src/sync/flat-text";
 import { type Action, History, type Move, type Travel } from "../src/view/history";
-import type { Range } from "../src/view/positions";
+import type { Range } from "../src/sync/positions";
 import type { Follower, Intent, Layout, TextView } from "../src/view/text-view";
 
 /** What any bare editor has told its person. */

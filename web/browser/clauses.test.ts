@@ -6,7 +6,7 @@ import { after, before, describe, test, type TestContext } from "node:test";
 import type { Browser } from "playwright-core";
 import type { Comment, ItemToCheck } from "../src/client";
 import { pause } from "../src/client/client";
-import type { Paragraph, Structure } from "../src/structure/protocol";
+import type { Paragraph, Structure } from "../src/api/layout";
 import { type Cluster, createDocument, startCluster } from "./cluster";
 import { newest } from "./lawyer";
 import { eventually, launch, Person } from "./person";

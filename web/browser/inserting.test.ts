@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { after, before, test } from "node:test";
 import type { Browser } from "playwright-core";
-import type { Structure } from "../src/structure/protocol";
+import type { Structure } from "../src/api/layout";
 import { type Cluster, createDocument, startCluster } from "./cluster";
 import { lawyerAt, newest } from "./lawyer";
 import { eventually, launch, type Person } from "./person";

@@ -10,7 +10,7 @@ import type { Browser } from "playwright-core";
 import type { ItemToCheck } from "../src/client";
 import type { CatchUp } from "../src/client";
 import { pause } from "../src/client/client";
-import type { Structure } from "../src/structure/protocol";
+import type { Structure } from "../src/api/layout";
 import { Random } from "../test/model";
 import { type Cluster, startCluster } from "./cluster";
 import { eventually, launch, Person } from "./person";

@@ -8,7 +8,7 @@ import { after, before, test } from "node:test";
 import type { Browser } from "playwright-core";
 import type { Conflict } from "../src/client";
 import { pause } from "../src/client/client";
-import type { Structure } from "../src/structure/protocol";
+import type { Structure } from "../src/api/layout";
 import { type Cluster, createDocument, startCluster } from "./cluster";
 import { newest } from "./lawyer";
 import { eventually, launch, Person } from "./person";

@@ -5,7 +5,7 @@ import { mkdtempSync, readdirSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { after, before, describe, test, type TestContext } from "node:test";
 import type { Browser } from "playwright-core";
-import type { Paragraph } from "../src/structure/protocol";
+import type { Paragraph } from "../src/api/layout";
 import { Random } from "../test/model";
 import { type Cluster, createDocument, startCluster } from "./cluster";
 import { eventually, launch, Person } from "./person";

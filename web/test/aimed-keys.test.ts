@@ -4,7 +4,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import type { Patch } from "../src/client/protocol";
+import type { Patch } from "../src/api/protocol";
 import { Cluster, Random } from "./model";
 import { Typist } from "./retyping/typist";
 

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { patternOf, replacing } from "../src/editor/matching";
+import { patternOf, replacing } from "../src/find/matching";
 import { applyAll } from "../src/sync/change";
 import { Random } from "./model";
 

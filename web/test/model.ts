@@ -1,8 +1,8 @@
 // A cluster reduced to what the contract promises, and no kinder: concurrent inserts at one place fall in any order.
 
 import assert from "node:assert/strict";
-import type { CatchUp, CatchUpRequest, ChangeEvent, Edit, Patch, Snapshot } from "../src/client/protocol";
-import { type Range, touches } from "../src/view/positions";
+import type { CatchUp, CatchUpRequest, ChangeEvent, Edit, Patch, Snapshot } from "../src/api/protocol";
+import { type Range, touches } from "../src/sync/positions";
 
 export class Random {
   constructor(private state: number) {}

@@ -4,7 +4,7 @@ import { idInPath } from "../src/client/path";
 import { differingParagraphs } from "../src/review/compare";
 import { stack } from "../src/review/margin";
 import { acceptedAt, disturbs, extend, remainder, shorten } from "../src/review/proposal";
-import { FlatText } from "../src/view/flat-text";
+import { FlatText } from "../src/sync/flat-text";
 
 test("a suggestion grows at either end, and Backspace takes whole characters off its new words", () => {
   const struck = extend({ from: 4, to: 5, insert: "" }, { from: 3, to: 4, insert: "" });

@@ -7,7 +7,7 @@ import { isCopyOf } from "../src/structure/clipboard";
 import { StructureExcerpt } from "../src/structure/excerpt";
 import { Looks, noStyles } from "../src/structure/looks";
 import { encodePath, lineStep, newContainer, pathOf } from "../src/structure/path";
-import { FlatText } from "../src/view/flat-text";
+import { FlatText } from "../src/sync/flat-text";
 
 test("what was copied here is pasted only if the clipboard still has it", () => {
   const copied = "Pay\u00a0the rent.\n";

@@ -4,7 +4,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { Change } from "../src/sync/change";
-import { FlatText, type Line } from "../src/view/flat-text";
+import { FlatText, type Line } from "../src/sync/flat-text";
 import { History } from "../src/view/history";
 import { Random } from "./model";
 

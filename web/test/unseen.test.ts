@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Arrivals } from "../src/view/arrivals";
-import { changeAt } from "../src/view/typing";
+import { changeAt } from "../src/sync/typing";
 
 const range = (from: number, to = from) => ({ from, to });
 const insert = (at: number, words: string) => ({ ...range(at), insert: words });

@@ -39,7 +39,7 @@ func TestEveryClientGetsTheWholeOfAnAwkwardType(t *testing.T) {
 			"Paid time.Time", "ByMatter map[string][]Item", "Caps map[string]int64", "Terms *struct { Days int",
 			"Seal []byte", "Receipt map[string]any", "VatID string", "X2fa bool",
 		},
-		"web/src/client/rest.ts": {
+		"web/src/api/rest.ts": {
 			`/** a media type, or *\/* */ type: string;`, "by_matter: { [key: string]: Item[] };",
 			"caps?: { [key: string]: number };", "seal?: string;", "receipt?: object;", `"vat-id"?:`, `"2fa"?:`,
 		},

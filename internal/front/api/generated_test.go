@@ -51,7 +51,7 @@ func TestANewRouteNeedsNoHandWrittenType(t *testing.T) {
 	files := derivedFiles(t, append(newServer(t.Context(), newFakeNode(), Options{}).features(), feature{"Billing", []route{added}}))
 
 	for path, declarations := range map[string][]string{
-		"web/src/client/rest.ts": {
+		"web/src/api/rest.ts": {
 			"export interface InvoiceRequest { since: string; }", "export interface InvoiceAnswer { lines: InvoiceLine[]; }",
 			"export interface InvoiceLine { cost?: number; /** whose work it was */ matter_id: string; }",
 		},

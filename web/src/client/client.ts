@@ -4,10 +4,10 @@ import { type Call, Link, own, OwnError, type Query } from "./link";
 import { Negotiation } from "./negotiation";
 import { Owners } from "./owners";
 import { docPath, idInPath } from "./path";
-import type { Ack, Edit, Listed, Node, RangeEvent, Reading, Replacement, Share, Spread, Wall, WatchEvent } from "./protocol";
-import { GivenUp, isFinal, Problem, routeOf, Uncertain, typistMark } from "./protocol";
+import type { Ack, Edit, Listed, Node, RangeEvent, Reading, Replacement, Share, Spread, Wall, WatchEvent } from "../api/protocol";
+import { GivenUp, isFinal, Problem, routeOf, Uncertain, typistMark } from "../api/protocol";
 import { type Page, Review } from "./review";
-import type { Slice } from "./structure";
+import type { Slice } from "../api/structure";
 
 export interface Options {
   /** Nodes to try, the preferred one first. `discover` adds the rest. */

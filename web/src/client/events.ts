@@ -1,4 +1,4 @@
-import type { WatchEvent } from "./protocol";
+import type { WatchEvent } from "../api/protocol";
 
 /** Parses server-sent events. EventSource would, but it hides the status of a refusal and cannot send a credential in a header. */
 export class EventParser {

@@ -1,10 +1,10 @@
 // The TypeScript client's public names. Client is enough for a program; Session and Sync keep a live view for a person.
 export { Client, newTypist, newWriter, type RangeOptions, type WordExport } from "./client";
 export * from "./negotiation";
-export * from "./protocol";
-export type * as rest from "./rest";
+export * from "../api/protocol";
+export type * as rest from "../api/rest";
 export * from "./review";
-export * from "./structure";
+export * from "../api/structure";
 export { type Host, Session } from "./session";
 export type { Held } from "../sync/held";
 export type { SetAside } from "../sync/set-aside";

@@ -1,4 +1,4 @@
-import { isFinal, isUnknownVersion, type Node, Problem } from "./protocol";
+import { isFinal, isUnknownVersion, type Node, Problem } from "../api/protocol";
 
 /** `afterOwn` is an `after` that the client has added by itself, to read its own writes. */
 export type Query = Record<string, string | number | boolean | undefined>;

@@ -2,7 +2,7 @@
 
 import type { Client } from "./client";
 import { docPath, idInPath } from "./path";
-import type * as rest from "./rest";
+import type * as rest from "../api/rest";
 import type { Suggestion } from "./review";
 
 /** What a person should know of their last answer before a turn is tracked against it. */

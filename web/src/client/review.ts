@@ -3,9 +3,9 @@
 import type { Client } from "./client";
 import type { Query } from "./link";
 import { docPath, idInPath } from "./path";
-import type { Ack, Snapshot } from "./protocol";
-import type * as rest from "./rest";
-import type { ItemToCheck, Slice, StructureOperation } from "./structure";
+import type { Ack, Snapshot } from "../api/protocol";
+import type * as rest from "../api/rest";
+import type { ItemToCheck, Slice, StructureOperation } from "../api/structure";
 
 export interface Page<T> {
   /** The same for all the pages of a document's list. */

@@ -1,5 +1,5 @@
 import type { Passage } from "../client";
-import { agentHue, authorName, hue } from "../pages/words";
+import { agentHue, authorName, hue } from "../ui/words";
 import type { ParagraphStyle, Span } from "../view/decorations";
 import type { EditorContext } from "./context";
 

@@ -1,4 +1,4 @@
-import type { Block, FlatText } from "../view/flat-text";
+import type { Block, FlatText } from "../sync/flat-text";
 
 export interface Heading {
   from: number;

@@ -1,7 +1,6 @@
 import type { Session } from "../client";
-import { h, setText } from "../pages/dom";
-import { duration, plural, siteName } from "../pages/words";
-import type { Outbox } from "../review/outbox";
+import { h, setText } from "../ui/dom";
+import { duration, plural, siteName } from "../ui/words";
 import type { OtherTabs } from "./other-tabs";
 
 type State = "saved" | "saving" | "stale" | "offline" | "refused";
@@ -20,7 +19,7 @@ export class Indicator {
 
   constructor(
     private session: Session,
-    private outbox: Outbox,
+    private outbox: { waiting: boolean; stored: boolean; refused: number },
     private otherTabs: OtherTabs,
     private title: { unsaved: boolean },
   ) {}

@@ -1,5 +1,5 @@
 import { type Draft, newTypist, Session, Sync } from "../client";
-import { mayChangeText, type Visit } from "../pages/connect";
+import { mayChangeText, type Visit } from "../ui/visit";
 import { claim, claimBack, draftKey, draftKeys, loadDraft } from "./drafts";
 
 const patienceMs = 10_000;

@@ -1,5 +1,5 @@
 import { type Draft, isFinal, Session } from "../client";
-import type { Visit } from "../pages/connect";
+import type { Visit } from "../ui/visit";
 import type { Overlap } from "../sync/overlap";
 import { claim, draftKeys, loadDraft, onAskedBack, outboxKeys, storeDraft, Unstored } from "./drafts";
 import { resume } from "./open";

@@ -1,7 +1,7 @@
-import { h } from "../pages/dom";
-import { plural } from "../pages/words";
+import { h } from "../ui/dom";
+import { plural } from "../ui/words";
 import type { Overlap } from "../sync/overlap";
-import { movePosition } from "../view/positions";
+import { movePosition } from "../sync/positions";
 import type { TextView } from "../view/text-view";
 
 /** A labelled quotation, for a description list. */

@@ -1,5 +1,5 @@
 import type { Session, SetAside } from "../client";
-import { h } from "../pages/dom";
+import { h } from "../ui/dom";
 import type { TextView } from "../view/text-view";
 import { quote } from "./overlaps";
 

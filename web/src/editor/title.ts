@@ -1,7 +1,7 @@
 import { isCatchUp } from "../client";
-import { h } from "../pages/dom";
-import { tell } from "../pages/frame";
-import { toTitle } from "../pages/words";
+import { h } from "../ui/dom";
+import { tell } from "../ui/frame";
+import { toTitle } from "../ui/words";
 import type { EditorContext } from "./context";
 
 /** The document's title in the bar, where an editor can change it. Without one, the document goes by its name. */

@@ -1,5 +1,5 @@
 import type { Node } from "prosemirror-model";
-import type { FlatText, Line } from "../view/flat-text";
+import type { FlatText, Line } from "../sync/flat-text";
 import { contentEnd, paragraphNode, type Run } from "../view/schema";
 import { firstClauseRank, parseHeading } from "./headings";
 

@@ -1,12 +1,12 @@
 import { isFinal, type Negotiation, type Received, type Turn, type Turns } from "../client";
 import { pause } from "../client/client";
 import type { EditorContext } from "../editor/context";
-import { openVersion } from "../editor/earlier";
-import { mayEdit, type Visit } from "../pages/connect";
-import { h } from "../pages/dom";
-import { smallDialog, tell } from "../pages/frame";
-import { chooseFiles, openWordFiles, saveFile, takeDroppedFiles } from "../pages/word-files";
-import { authorName, number, plural, sentence, when } from "../pages/words";
+import { openVersion } from "../review/earlier";
+import { mayEdit, type Visit } from "../ui/visit";
+import { h } from "../ui/dom";
+import { smallDialog, tell } from "../ui/frame";
+import { chooseFiles, openWordFiles, saveFile, takeDroppedFiles } from "../ui/word-files";
+import { authorName, number, plural, sentence, when } from "../ui/words";
 import type { ReviewTools } from "../review";
 import { action } from "../review/parts";
 import { showSending } from "./send";

@@ -1,6 +1,6 @@
 import { isFinal, type Negotiation, type TurnPreview, type Turns, type TurnTerms } from "../client";
-import { type Child, h } from "../pages/dom";
-import { plural, sentence } from "../pages/words";
+import { type Child, h } from "../ui/dom";
+import { plural, sentence } from "../ui/words";
 import { action, byline, inPart, openDialog, replacement } from "../review/parts";
 
 const origins = {

@@ -1,4 +1,4 @@
-import { h, svg } from "./dom";
+import { h, svg } from "../ui/dom";
 
 export interface Series {
   name: string;

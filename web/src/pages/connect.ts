@@ -1,15 +1,10 @@
 import { Client, isFinal, type Me, type Node } from "../client";
 import { discardDrafts, draftedDocuments, onSigningOut } from "../editor/drafts";
+import { displayName, type Visit } from "../ui/visit";
 import { drawCurtain } from "./curtain";
-import { h } from "./dom";
-import { ask, showPage } from "./frame";
+import { h } from "../ui/dom";
+import { ask, showPage } from "../ui/frame";
 import { endSignOn, goToProvider, hasTriedSignOn, offersSignOn, onSharedCredential, returnFromProvider, sharedCredential } from "./sign-on";
-
-/** Who is here, and their way to the cluster. */
-export interface Visit {
-  client: Client;
-  me: Me;
-}
 
 export const whoAmI = (client: Client) => client.call<Me>("/v1/me", { query: { doc: location.pathname.match(/^\/d\/(.+)/)?.[1] } });
 
@@ -120,13 +115,6 @@ export async function signOut({ client, me }: Visit): Promise<void> {
   location.assign("/");
 }
 
-/** The name that others see. Without security, people choose their own. */
-export function displayName(me: Me): string {
-  if (me.secure) return me.real_name ?? me.name;
-  if (!localStorage.getItem("name")) localStorage.setItem("name", `Guest ${100 + Math.floor(Math.random() * 900)}`);
-  return localStorage.getItem("name")!;
-}
-
 export function chooseName(me: Me): Promise<string> {
   const question = {
     title: "Your name",
@@ -141,8 +129,3 @@ export function chooseName(me: Me): Promise<string> {
     return name;
   });
 }
-
-export const mayEdit = (me: Me) => me.may_edit !== false && (me.role === "editor" || me.role === "administrator");
-
-/** Whether their typing may change the agreed text. */
-export const mayChangeText = (me: Me) => mayEdit(me) && !me.suggest_only;

@@ -1,6 +1,6 @@
 // Takes all that a page shows out of the browser's document, so that no screen, printout or assistive tool has it.
 
-import { showPage } from "./frame";
+import { showPage } from "../ui/frame";
 
 /** The sign-in box is all that may be added meanwhile. */
 const mayStay = (node: Node) => node instanceof Element && node.matches("dialog.asking");

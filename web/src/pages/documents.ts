@@ -1,11 +1,12 @@
 import { isFinal, type Listed } from "../client";
 import { draftedDocuments } from "../editor/drafts";
-import { displayName, mayEdit, signOut, type Visit } from "./connect";
-import { h } from "./dom";
-import { goTo, showPage } from "./frame";
+import { signOut } from "./connect";
+import { displayName, mayEdit, type Visit } from "../ui/visit";
+import { h } from "../ui/dom";
+import { goTo, showPage } from "../ui/frame";
 import { staleNote } from "./stale";
-import { chooseWordFile } from "./word-files";
-import { number, slug, toTitle, when } from "./words";
+import { chooseWordFile } from "../ui/word-files";
+import { number, slug, toTitle, when } from "../ui/words";
 
 const rowsAtOnce = 200;
 /** The API lists by name, so all must be fetched to sort them otherwise. Beyond so many, the person has to search. */

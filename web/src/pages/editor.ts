@@ -2,7 +2,7 @@ import { type Host, isFinal, Session } from "../client";
 import { Authors } from "../editor/authors";
 import { EditorContext } from "../editor/context";
 import { storeDraft } from "../editor/drafts";
-import { Find } from "../editor/find";
+import { Find } from "../find";
 import { Indicator } from "../editor/indicator";
 import { inNextLull, noteTyping } from "../editor/lull";
 import { leave, open, type Opened } from "../editor/open";
@@ -13,21 +13,23 @@ import { Overlaps } from "../editor/overlaps";
 import { SetAsidePanel } from "../editor/set-aside";
 import { plainParagraph } from "../editor/typography";
 import { Title } from "../editor/title";
-import { Versions } from "../editor/versions";
+import { Versions } from "../review/versions";
 import { NegotiationTools } from "../negotiation";
 import { ReviewTools } from "../review";
+import { Printer } from "../print";
 import { StructureTools } from "../structure";
 import { noStyles } from "../structure/looks";
-import type { Styles } from "../structure/protocol";
+import type { Styles } from "../api/layout";
 import { Aim } from "../sync/aim";
 import type { Change } from "../sync/change";
 import type { Overlap } from "../sync/overlap";
-import { movePosition } from "../view/positions";
+import { movePosition } from "../sync/positions";
 import { type Layout, TextView } from "../view/text-view";
-import { chooseName, displayName, mayChangeText, mayEdit, signIn, type Visit, whoAmI } from "./connect";
+import { chooseName, signIn, whoAmI } from "./connect";
+import { displayName, mayChangeText, mayEdit, type Visit } from "../ui/visit";
 import { drawCurtain } from "./curtain";
-import { h } from "./dom";
-import { brand, showUnderNotice } from "./frame";
+import { h } from "../ui/dom";
+import { brand, showUnderNotice } from "../ui/frame";
 import { noteCursorMove } from "./presses";
 import { shareButton } from "./sharing";
 
@@ -77,7 +79,12 @@ class EditorPage implements Host {
     this.view.onSelect(() => opened.sync.select(this.view.selectedRanges[0]));
     this.editor = new EditorContext(this.view, this.session);
     const conflicts = () => this.review.conflicts;
-    this.structure = new StructureTools(this.editor, visit, () => this.review.flush(), conflicts);
+    this.structure = new StructureTools(
+      this.editor,
+      visit,
+      () => this.review.flush(),
+      (structured) => new Printer(this.editor, structured, conflicts),
+    );
     this.find = new Find(this.editor, this.structure);
     this.review = new ReviewTools(this.editor, visit, (changes) => this.noteKey(changes));
     this.title = new Title(this.editor, mayChangeText(visit.me));

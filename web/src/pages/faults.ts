@@ -1,6 +1,6 @@
 import { Link } from "../client/link";
-import { h, setText } from "./dom";
-import { siteName } from "./words";
+import { h, setText } from "../ui/dom";
+import { siteName } from "../ui/words";
 
 interface State {
   sites: { name: string; cut: boolean }[];

@@ -1,6 +1,6 @@
 import type { ClusterView } from "../client";
-import { h, svg } from "./dom";
-import { duration, plural, siteName } from "./words";
+import { h, svg } from "../ui/dom";
+import { duration, plural, siteName } from "../ui/words";
 
 /** What each site says of the cluster; undefined for one that does not answer. */
 export type Views = Map<string, ClusterView | undefined>;

@@ -1,8 +1,8 @@
 import { gridLines, roundUp } from "./chart";
-import type { Visit } from "./connect";
-import { type Child, h, svg } from "./dom";
-import { showPage } from "./frame";
-import { compact, number } from "./words";
+import type { Visit } from "../ui/visit";
+import { type Child, h, svg } from "../ui/dom";
+import { showPage } from "../ui/frame";
+import { compact, number } from "../ui/words";
 
 const groupings = { doc: "Document", agent: "Agent", model: "Model" };
 type Grouping = keyof typeof groupings;

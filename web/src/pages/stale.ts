@@ -1,4 +1,4 @@
-import { h } from "./dom";
+import { h } from "../ui/dom";
 
 /** A line to put beside a list. */
 export function staleNote() {

@@ -1,7 +1,7 @@
 // A slip in a wall keeps nobody out, so the page says which of its terms match nothing.
 
 import type { Client, Listed, Wall } from "../client";
-import { h } from "./dom";
+import { h } from "../ui/dom";
 
 /** A name or a group as a wall compares it. */
 const spelling = (name: string): string => name.toLowerCase().trim().replace(/\s+/g, " ").normalize();

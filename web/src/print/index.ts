@@ -1,8 +1,8 @@
 // The screen has only a little of the text, and no pages, so printing draws all of it afresh.
 
 import type { EditorContext } from "../editor/context";
-import { onShortcut } from "../pages/dom";
-import { tell } from "../pages/frame";
+import { onShortcut } from "../ui/dom";
+import { tell } from "../ui/frame";
 import type { StructureExcerpt } from "../structure/excerpt";
 import type { Structured } from "../structure/structured";
 import { askNow } from "./ask-now";

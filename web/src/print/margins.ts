@@ -1,6 +1,6 @@
 // Headers and footers, as rules for the margins of printed pages. Only there does a browser know a page's number.
 
-import { h, svg } from "../pages/dom";
+import { h, svg } from "../ui/dom";
 import { type Margin, type Printout, type Run, type Section, sides } from "./protocol";
 import { drawRun, uncropped, undrawnLabel } from "./runs";
 

@@ -1,4 +1,4 @@
-import type { PrintedMargin, PrintedRun, PrintedSection, Printout } from "../client/rest";
+import type { PrintedMargin, PrintedRun, PrintedSection, Printout } from "../api/rest";
 
 export type { PrintedMargin as Margin, PrintedRun as Run, PrintedSection as Section, Printout };
 

@@ -1,6 +1,6 @@
 // Draws what a picture, a text box or a header shows.
 
-import { type Child, h } from "../pages/dom";
+import { type Child, h } from "../ui/dom";
 import type { Printout, Run } from "./protocol";
 
 export const undrawnLabel = (what: string) => `[A ${what} stands here in the Word file]`.replace(/^\[A (?=[aeiou]|EMF)/, "[An ");

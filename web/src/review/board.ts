@@ -1,5 +1,5 @@
 import type { EditorContext } from "../editor/context";
-import type { Range } from "../view/positions";
+import type { Range } from "../sync/positions";
 import { byPlace, type Kind, type Mark, moveMark } from "./marks";
 import { type Answered, contentOf, Nearby } from "./nearby";
 

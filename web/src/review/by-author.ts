@@ -1,7 +1,7 @@
 import { isFinal, type Review, type Suggestion } from "../client";
 import type { EditorContext } from "../editor/context";
-import { h } from "../pages/dom";
-import { number, plural, sentence } from "../pages/words";
+import { h } from "../ui/dom";
+import { number, plural, sentence } from "../ui/words";
 import { byline, openDialog } from "./parts";
 
 /** Without HTTP/2, which needs TLS, a browser has six connections to a node, and typing needs two of them. */

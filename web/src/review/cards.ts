@@ -1,15 +1,15 @@
 import { isFinal, type Suggestion } from "../client";
 import { idInPath } from "../client/path";
-import { type Child, h } from "../pages/dom";
-import { authorName, plural, sentence } from "../pages/words";
+import { type Child, h } from "../ui/dom";
+import { authorName, clip, plural, sentence } from "../ui/words";
 import { countUnits } from "../sync/change";
 import { toProperties } from "../sync/statement";
-import type { FlatText } from "../view/flat-text";
-import { joinRanges } from "../view/positions";
+import type { FlatText } from "../sync/flat-text";
+import { joinRanges } from "../sync/positions";
 import { canBeCountered } from "./counter";
 import { type ConflictMark, hueOf, type Mark, type SuggestionMark } from "./marks";
 import type { Decision } from "./outbox";
-import { action, byline, card, clip, inPart, replacement } from "./parts";
+import { action, byline, card, inPart, replacement } from "./parts";
 import type { Threads } from "./threads";
 
 const mostPatches = 20;

@@ -1,11 +1,11 @@
 import { isFinal } from "../client";
 import type { EditorContext } from "../editor/context";
-import { type Child, h } from "../pages/dom";
-import { plural, sentence } from "../pages/words";
+import { type Child, h } from "../ui/dom";
+import { clip, plural, sentence } from "../ui/words";
 import { trimWords } from "./compare";
 import type { ConflictMark } from "./marks";
 import type { Decision } from "./outbox";
-import { action, byline, clip, openDialog, replacement } from "./parts";
+import { action, byline, openDialog, replacement } from "./parts";
 
 /** How many characters are shown on either side of a conflict. */
 const contextPoints = 140;

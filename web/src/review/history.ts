@@ -1,10 +1,10 @@
 import type { HistoryEntry, Review } from "../client";
 import type { EditorContext } from "../editor/context";
-import { offerToRestore } from "../editor/earlier";
-import { h } from "../pages/dom";
-import { tell } from "../pages/frame";
-import { authorName, plural, sentence, when } from "../pages/words";
-import { action, byline, clip, replacement } from "./parts";
+import { offerToRestore } from "./earlier";
+import { h } from "../ui/dom";
+import { tell } from "../ui/frame";
+import { authorName, clip, plural, sentence, when } from "../ui/words";
+import { action, byline, replacement } from "./parts";
 
 const entriesAtOnce = 100;
 

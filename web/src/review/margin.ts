@@ -1,4 +1,4 @@
-import { h } from "../pages/dom";
+import { h } from "../ui/dom";
 import type { TextView } from "../view/text-view";
 
 const gapPixels = 8;

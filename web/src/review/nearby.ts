@@ -2,7 +2,7 @@ import { isCatchUp, type WatchedEdit } from "../client";
 import type { Query } from "../client/link";
 import type { EditorContext } from "../editor/context";
 import type { Change } from "../sync/change";
-import { movePosition, type Range, touches } from "../view/positions";
+import { movePosition, type Range, touches } from "../sync/positions";
 import { byPlace, type Kind, type Mark, moveMark, toMark } from "./marks";
 
 /** How much is held beyond what is drawn. A list has only what begins in a range, so this is also how far back a mark may begin. */

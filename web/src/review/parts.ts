@@ -1,8 +1,8 @@
 // Small pieces that the cards, the dialogs and the history share.
 
-import { type Child, h } from "../pages/dom";
-import { tell } from "../pages/frame";
-import { authorName, sentence, when } from "../pages/words";
+import { type Child, h } from "../ui/dom";
+import { tell } from "../ui/frame";
+import { authorName, clip, sentence, when } from "../ui/words";
 import { hueOf, withPilcrows } from "./marks";
 
 export function byline(who: { author: string; agent?: boolean; time?: string }): HTMLElement {
@@ -18,8 +18,6 @@ export function byline(who: { author: string; agent?: boolean; time?: string }):
 
 /** Says that a change is not in the body. */
 export const inPart = (part?: string): Child => !!part && h("small", {}, `In ${part === "endnote" ? "an" : "a"} ${part}`);
-
-export const clip = (text: string, longest: number) => (text.length > longest ? `${text.slice(0, longest).toWellFormed()}…` : text);
 
 /** Old words struck through, and new ones underlined. */
 export function replacement(old: string, now: string, longest = 20_000): Child[] {

@@ -1,7 +1,7 @@
 // What is pasted into a suggestion keeps its formatting, since a script or a strike can change its meaning.
 
 import type { Slice } from "../client";
-import type { Clip } from "../structure/clip";
+import type { Clip } from "../sync/clip";
 import { isShown } from "../structure/excerpt";
 import { reportDropped } from "../structure/fitting";
 import { type Change, countPoints } from "../sync/change";

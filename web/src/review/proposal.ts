@@ -2,9 +2,9 @@
 // a range that is struck through, and some words that are shown after it.
 
 import { type Change, snap } from "../sync/change";
-import { FlatText } from "../view/flat-text";
-import { moveRange, type Range, takingIn, touches } from "../view/positions";
-import { deletedRange } from "../view/typing";
+import { FlatText } from "../sync/flat-text";
+import { moveRange, type Range, takingIn, touches } from "../sync/positions";
+import { deletedRange } from "../sync/typing";
 
 /** Whether someone else's change alters the words of a suggestion, or puts any among them. */
 export function disturbs(change: Change, suggested: Range): boolean {

@@ -1,12 +1,12 @@
 import type { Session, Slice } from "../client";
 import { pause } from "../client/client";
-import type { CatchUp, Edit } from "../client/protocol";
+import type { CatchUp, Edit } from "../api/protocol";
 import type { EditorContext } from "../editor/context";
-import { tell } from "../pages/frame";
+import { tell } from "../ui/frame";
 import { clipOfSlice } from "../structure/clip";
 import { type Change, countPoints } from "../sync/change";
 import { mostSteps } from "../view/history";
-import { moveRange, type Range, touches } from "../view/positions";
+import { moveRange, type Range, touches } from "../sync/positions";
 import type { Intent } from "../view/text-view";
 import type { Outbox, Outgoing } from "./outbox";
 import { hasOnlyFormatting, joined, looksOf, type Pasted, pastedAs, pastedOf, retyped } from "./pasted";

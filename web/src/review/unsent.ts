@@ -1,6 +1,6 @@
 import { quote } from "../editor/overlaps";
-import { h } from "../pages/dom";
-import { sentence } from "../pages/words";
+import { h } from "../ui/dom";
+import { sentence } from "../ui/words";
 import type { Outbox, Outgoing } from "./outbox";
 
 /** Longer than it takes to send a suggestion after the last key. */

@@ -1,7 +1,7 @@
 import { isCatchUp, type Suggestion, type Turns } from "../client";
 import type { EditorContext } from "../editor/context";
-import { h, setText } from "../pages/dom";
-import { number } from "../pages/words";
+import { h, setText } from "../ui/dom";
+import { number } from "../ui/words";
 
 /** The list goes through all the suggestions, so that of a long document is asked for less often. */
 const leastMs = 500;

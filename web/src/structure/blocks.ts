@@ -3,12 +3,12 @@
 import type { Node } from "prosemirror-model";
 import { plainParagraph } from "../editor/typography";
 import type { Change } from "../sync/change";
-import type { FlatText, Line } from "../view/flat-text";
-import type { Range } from "../view/positions";
+import type { FlatText, Line } from "../sync/flat-text";
+import type { Range } from "../sync/positions";
 import { paragraphNode, schema } from "../view/schema";
 import type { Properties, StructureExcerpt } from "./excerpt";
 import { colour, type Drawn, type Looks } from "./looks";
-import type { Cell } from "./protocol";
+import type { Cell } from "../api/layout";
 
 interface Item {
   node: Node;

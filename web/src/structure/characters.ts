@@ -5,7 +5,7 @@ import { countPoints, countUnits, splitsPair } from "../sync/change";
 import { type Character, differingKeys, type Mark, rangePrefix, rangesOf, type Setting } from "../sync/statement";
 import { toProperties, withValues } from "../sync/statement";
 import { cellsOf, pathOf, randomNumber } from "./path";
-import type { ParagraphFormat } from "./protocol";
+import type { ParagraphFormat } from "../api/layout";
 
 /** Stands for a clause number until the cluster has worked it out. */
 const unknownLabel = "…";

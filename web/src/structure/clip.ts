@@ -1,36 +1,15 @@
 // Formatted text that is on its way through the clipboard.
 
 import type { Slice } from "../client";
-import { type Character, lookWith, type Mark, toValues, withValues } from "../sync/statement";
-import type { FlatText } from "../view/flat-text";
-import type { Range } from "../view/positions";
+import type { Clip } from "../sync/clip";
+import { type Character, lookWith, toValues, withValues } from "../sync/statement";
+import type { FlatText } from "../sync/flat-text";
+import type { Range } from "../sync/positions";
 import { charactersOf, markOf, plainCharacter, positionsOfLF, withProps } from "./characters";
 import type { StructureExcerpt } from "./excerpt";
 import type { Looks } from "./looks";
 import { encodePath, lineStep, newContainer, pathOf, sharedDepth } from "./path";
-import type { Operation } from "./protocol";
-
-export interface Clip {
-  text: string;
-  /** One for each unit of the text. They are absent until they have been fetched. */
-  characters?: Character[];
-  /** Settles once that has been tried, if they come from the cluster. */
-  arrival?: Promise<unknown>;
-  /** The paragraph whose words it is, all but the LF. */
-  paragraph?: Mark;
-  /** It has no formatting, and goes into a plain text. */
-  isPlain?: boolean;
-  /** Its last LF was not selected, and only says which cell its last words lie in. */
-  hasAddedEnd?: boolean;
-  /** It comes from another document. */
-  isForeign?: boolean;
-  /** None of its paragraphs and objects is in the text. */
-  isAbsent?: boolean;
-  /** Of its ranges, by ID, if it comes from another page. */
-  kinds?: Record<string, string>;
-  /** Counts what its source had, and it lacks. */
-  dropped?: Record<string, number>;
-}
+import type { Operation } from "../api/layout";
 
 /** Words with the operations that format them, as HTML is read. Their positions count from its start. */
 export interface Marked extends Pick<Clip, "text" | "dropped"> {

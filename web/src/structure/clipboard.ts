@@ -2,11 +2,12 @@
 
 import type { Slice } from "../client";
 import type { EditorContext } from "../editor/context";
-import { tell } from "../pages/frame";
-import type { Range } from "../view/positions";
+import { tell } from "../ui/frame";
+import type { Range } from "../sync/positions";
 import type { Intent } from "../view/text-view";
 import { charactersOf, markOf, sliceOf } from "./characters";
-import { type Carried, type Clip, clipOfMarked, clipOfSlice, fill, gridOf, pathsIn, sliceType, toHTML } from "./clip";
+import { type Carried, clipOfMarked, clipOfSlice, fill, gridOf, pathsIn, sliceType, toHTML } from "./clip";
+import type { Clip } from "../sync/clip";
 import type { StructureExcerpt } from "./excerpt";
 import { areOwnRows } from "./fitting";
 import { parseHTML, withEdgeSpaces, withLostBreaks } from "./paste";

@@ -1,13 +1,14 @@
 import type { EditorContext } from "../editor/context";
-import { tell } from "../pages/frame";
+import { tell } from "../ui/frame";
 import type { Change } from "../sync/change";
 import { general, toValues } from "../sync/statement";
-import { movePosition, type Range } from "../view/positions";
-import { type Clip, clipOfMarked } from "./clip";
+import { movePosition, type Range } from "../sync/positions";
+import { clipOfMarked } from "./clip";
+import type { Clip } from "../sync/clip";
 import { newList } from "./clipboard";
 import type { StructureExcerpt } from "./excerpt";
 import { isOutdated } from "./objects";
-import type { Operation, ParagraphFormat, Settings, TextFormat } from "./protocol";
+import type { Operation, ParagraphFormat, Settings, TextFormat } from "../api/layout";
 import type { Formatting } from "./steps";
 import type { Structured } from "./structured";
 import { type TableCommand, TableGrid } from "./tables";

@@ -1,7 +1,7 @@
 // What Enter, Backspace and Tab do at a clause's start and behind a note's mark, as in Word.
 
 import type { EditorContext } from "../editor/context";
-import { tell } from "../pages/frame";
+import { tell } from "../ui/frame";
 import type { Formatter } from "./formatter";
 import { isNote } from "./objects";
 import type { Structured } from "./structured";

@@ -1,20 +1,18 @@
 import type { EditorContext } from "../editor/context";
 import type { Placer } from "../editor/set-aside";
-import { tell } from "../pages/frame";
+import { tell } from "../ui/frame";
 import type { Heading } from "../editor/headings";
-import { h } from "../pages/dom";
-import { askToErase } from "../pages/erasing";
-import { menu } from "../pages/menu";
-import { chooseWordFile, downloadWordFile, type Edition, editions } from "../pages/word-files";
-import type { Visit } from "../pages/connect";
-import { Printer } from "../print";
-import type { PlacedConflict } from "../print/doubts";
+import { h } from "../ui/dom";
+import { askToErase } from "../ui/erasing";
+import { menu } from "../ui/menu";
+import { chooseWordFile, downloadWordFile, type Edition, editions } from "../ui/word-files";
+import type { Visit } from "../ui/visit";
 import { Clauses } from "./clauses";
 import { Formatter } from "./formatter";
 import { InsertDialogs } from "./insert-dialogs";
 import { Notes } from "./notes";
 import { isNote } from "./objects";
-import type { Embedded, Styles } from "./protocol";
+import type { Embedded, Styles } from "../api/layout";
 import type { Rewording } from "./steps";
 import { Structured } from "./structured";
 import { ToCheck } from "./to-check";
@@ -35,14 +33,14 @@ export class StructureTools {
     private visit: Visit,
     /** Whether a download has to wait for anything else. */
     private othersUnsaved: () => boolean,
-    knownConflicts: () => PlacedConflict[],
+    newPrinter: (structured: Structured) => { print(): Promise<void> },
   ) {
     const { view } = editor;
     this.structured = new Structured(editor);
     this.formatter = new Formatter(editor, this.structured);
     this.dialogs = new InsertDialogs(editor, this.structured, this.formatter);
     this.clauses = new Clauses(editor, this.structured);
-    const printer = new Printer(editor, this.structured, knownConflicts);
+    const printer = newPrinter(this.structured);
     const fileMenu = menu("File", () => ({
       ...(view.editable && { "Open a Word file…": () => chooseWordFile(visit) }),
       ...Object.fromEntries(editions.map((edition) => [edition.label, () => void this.download(edition)])),

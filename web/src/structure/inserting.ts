@@ -3,9 +3,9 @@
 import type { EditorContext } from "../editor/context";
 import { snap } from "../sync/change";
 import { type Anchored, rangePrefix, rangesOf, withValues } from "../sync/statement";
-import { movePosition, type Range } from "../view/positions";
+import { movePosition, type Range } from "../sync/positions";
 import { newID } from "./characters";
-import type { Field } from "./protocol";
+import type { Field } from "../api/layout";
 import type { Structured } from "./structured";
 
 /** The tags that put a new link within a file's own fields, and a new reference within a link (docs/structure.md). */

@@ -2,7 +2,7 @@
 
 import type { Mark } from "../sync/statement";
 import type { Attributes } from "../view/schema";
-import type { ParagraphFormat, Style, Styles, TextFormat } from "./protocol";
+import type { ParagraphFormat, Style, Styles, TextFormat } from "../api/layout";
 
 /** How a paragraph is drawn. */
 export type Drawn = Pick<Mark, "label" | "format" | "cells">;

@@ -1,6 +1,6 @@
 import type { EditorContext } from "../editor/context";
-import { h } from "../pages/dom";
-import { plural } from "../pages/words";
+import { h } from "../ui/dom";
+import { plural } from "../ui/words";
 import type { PlacedObject } from "./excerpt";
 import type { Formatter } from "./formatter";
 import { unhide } from "./hidden";

@@ -14,7 +14,7 @@ import {
   type Statement,
 } from "../sync/statement";
 import type { Action, Noted } from "../view/history";
-import type { Range } from "../view/positions";
+import type { Range } from "../sync/positions";
 import type { TextView } from "../view/text-view";
 import type { StructureFeed } from "./feed";
 import { asRead, isNote } from "./objects";

@@ -3,7 +3,7 @@
 import type { Change } from "../sync/change";
 import { rangePrefix } from "../sync/statement";
 import { copyOf, withProps } from "./characters";
-import type { Clip } from "./clip";
+import type { Clip } from "../sync/clip";
 import type { StructureExcerpt } from "./excerpt";
 import { type Container, downTo, encodePath, innermost, isSameContainer, lineStep, type Path, pathOf, randomNumber, renamed } from "./path";
 import type { Formatting } from "./steps";

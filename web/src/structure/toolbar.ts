@@ -1,6 +1,6 @@
 import type { EditorContext } from "../editor/context";
-import { h, svg } from "../pages/dom";
-import { menu } from "../pages/menu";
+import { h, svg } from "../ui/dom";
+import { menu } from "../ui/menu";
 import type { Emphasis, Formatter } from "./formatter";
 import { addWordHabits } from "./habits";
 import { hideSelection } from "./hidden";

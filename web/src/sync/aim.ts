@@ -1,8 +1,7 @@
 // Says which of others' changes the person cannot have read when they press a key, and when one run of keys ends and the next begins.
 
-import { reactionMs } from "../view/arrivals";
-import { moveSelected, type Range, type Side, touches } from "../view/positions";
-import { reach, type Sliced, type Unit } from "../view/typing";
+import { reach, reactionMs, type Sliced, type Unit } from "./typing";
+import { moveSelected, type Range, type Side, touches } from "./positions";
 import { type Change, growth } from "./change";
 import { type Claim, type Erasure, type Key, Run } from "./run";
 import { mostCells, Stretch, type Taken, type Unread } from "./stretch";

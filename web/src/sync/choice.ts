@@ -1,8 +1,8 @@
 // Someone who types over a selection means to replace the words that they selected, even if a colleague has replaced those
 // since. The cluster lists that as a conflict only if an edit deletes them on a version that still has them.
 
-import type { ChangeEvent, Edit, Patch } from "../client/protocol";
-import { moveRange, overlaps, type Range, takingIn, touches } from "../view/positions";
+import type { ChangeEvent, Edit, Patch } from "../api/protocol";
+import { moveRange, overlaps, type Range, takingIn, touches } from "./positions";
 import { type Change, countPoints } from "./change";
 import type { Layer } from "./layer";
 import { rivalOf } from "./meeting";

@@ -1,7 +1,7 @@
 // Between a run of keys, which knows the view, and the cluster, which knows offsets at versions.
 
-import type { Edit } from "../client/protocol";
-import { type Range } from "../view/positions";
+import type { Edit } from "../api/protocol";
+import { type Range } from "./positions";
 import { type Change, splitsPair } from "./change";
 import type { Layer } from "./layer";
 import { rivalAt } from "./meeting";

@@ -1,7 +1,7 @@
 // Unsaved text has no offsets. So a suggestion or a comment on it waits with the typing, in the same draft,
 // and keeps its place by positions in the view until the typing is saved.
 
-import { moveRange, type Range } from "../view/positions";
+import { moveRange, type Range } from "./positions";
 import type { Change } from "./change";
 
 export interface Held<What = unknown> {

@@ -1,4 +1,4 @@
-import { lastIndex } from "../view/positions";
+import { lastIndex } from "./positions";
 import { type Change, snap } from "./change";
 import { isPlain, isUntouched, type Piece, type Said, sent, shared, split, splitAll, type Stage, sum, tidy, visible } from "./pieces";
 import { fold, isPlainEdit } from "./request";

@@ -2,8 +2,8 @@
 // Where such an edit touches it, a rival goes ahead of it: an edit of the same place, on the version before. The cluster
 // then lists the conflict by its own rule. See journal/bugs/0.3.1/page-8.md.
 
-import type { Edit, Patch } from "../client/protocol";
-import { joinRanges, lastIndex, type Range, touches } from "../view/positions";
+import type { Edit, Patch } from "../api/protocol";
+import { joinRanges, lastIndex, type Range, touches } from "./positions";
 import { type Change, countPoints } from "./change";
 import type { Layer } from "./layer";
 import { isPlain, type Piece, shared, sum, visible } from "./pieces";

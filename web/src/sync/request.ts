@@ -1,7 +1,7 @@
 // Words the edit that is on its way. Words and structure travel in one request, which states its result.
 
-import type { Edit, Patch } from "../client/protocol";
-import type { Slice, SliceParagraph, StructureOperation } from "../client/structure";
+import type { Edit, Patch } from "../api/protocol";
+import type { Slice, SliceParagraph, StructureOperation } from "../api/structure";
 import { countPoints } from "./change";
 import type { Layer } from "./layer";
 import { shared } from "./pieces";

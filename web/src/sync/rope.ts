@@ -1,4 +1,4 @@
-import type { Patch } from "../client/protocol";
+import type { Patch } from "../api/protocol";
 import { type Change, countPoints, countUnits, snap } from "./change";
 
 interface Chunk {

@@ -1,8 +1,8 @@
 // Once the cluster has forgotten the version that a change was made on, nobody can know which characters
 // of the newer text it was aimed at. Such a change is never applied. It is shown to the person, who decides.
 
-import type { StructureOperation } from "../client/structure";
-import { joinRanges, lastIndex, type Range } from "../view/positions";
+import type { StructureOperation } from "../api/structure";
+import { joinRanges, lastIndex, type Range } from "./positions";
 import type { Change } from "./change";
 import { type Excerpt, takeExcerpts } from "./excerpt";
 import { Layer } from "./layer";

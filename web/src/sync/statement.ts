@@ -1,8 +1,8 @@
 // What the person has done to the structure. A statement stays on its characters, in the draft too, and is sent with the words.
 
-import type { SliceObject, StructureOperation, Values } from "../client/structure";
-import type { Cell, ParagraphFormat } from "../structure/protocol";
-import type { Range } from "../view/positions";
+import type { SliceObject, StructureOperation, Values } from "../api/structure";
+import type { Cell, ParagraphFormat } from "../api/layout";
+import type { Range } from "./positions";
 
 /** Some properties to set. An empty value removes one. With `was`, they are set only where they still have those values. */
 export interface Setting {

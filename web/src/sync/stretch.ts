@@ -1,7 +1,7 @@
 // Some of the view, with the characters that have lately left it. So it holds two texts: what is shown, and what the person knows.
 
-import type { Range } from "../view/positions";
-import type { Sliced } from "../view/typing";
+import type { Range } from "./positions";
+import type { Sliced } from "./typing";
 import { type Change, growth } from "./change";
 import type { Origin } from "./trail";
 

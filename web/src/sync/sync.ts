@@ -16,8 +16,8 @@ import {
   isTypist,
   type Patch,
   type Snapshot,
-} from "../client/protocol";
-import { joinRanges, lastIndex, overlaps, type Range, takingIn, touches } from "../view/positions";
+} from "../api/protocol";
+import { joinRanges, lastIndex, overlaps, type Range, takingIn, touches } from "./positions";
 import type { Aim } from "./aim";
 import type { Change } from "./change";
 import { Choice } from "./choice";

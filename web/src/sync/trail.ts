@@ -1,4 +1,4 @@
-import type { ChangeEvent, Patch } from "../client/protocol";
+import type { ChangeEvent, Patch } from "../api/protocol";
 import { countPoints } from "./change";
 
 const kept = 2048;

@@ -2,11 +2,9 @@
 // arrived too lately to have been read. Nothing here knows of the browser.
 
 import type { Change } from "../sync/change";
-import { joinRanges, movePosition, moveRange, overlaps, type Range, type Side, takingIn } from "./positions";
-import { reach } from "./typing";
+import { joinRanges, movePosition, moveRange, overlaps, type Range, type Side, takingIn } from "../sync/positions";
+import { reach, reactionMs } from "../sync/typing";
 
-/** Longer than a person takes to stop a finger that is on its way down. */
-export const reactionMs = 600;
 /** Every change moves every arrival. */
 const mostArrivals = 5000;
 

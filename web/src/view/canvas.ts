@@ -5,7 +5,7 @@ import { ReplaceStep } from "prosemirror-transform";
 import { type DirectEditorProps, EditorView } from "prosemirror-view";
 import type { Decorations } from "./decorations";
 import { Places } from "./places";
-import type { Range } from "./positions";
+import type { Range } from "../sync/positions";
 import { domParser, schema } from "./schema";
 import { gapHeight, gapView } from "./scroller";
 

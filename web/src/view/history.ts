@@ -2,11 +2,11 @@
 // in one list of pieces, whatever others do around it. So undoing a step hides and shows exactly those characters.
 
 import type { Change } from "../sync/change";
-import type { FlatText } from "./flat-text";
+import type { FlatText } from "../sync/flat-text";
 import { isOwn, type Piece, shown, type Step, stepsOf, walk } from "./history-pieces";
 import { obstacleTo, wordBreak } from "./obstacles";
-import type { Range } from "./positions";
-import { reach } from "./typing";
+import type { Range } from "../sync/positions";
+import { reach } from "../sync/typing";
 
 export interface Noted<Note> extends Range {
   note: Note;

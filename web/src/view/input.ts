@@ -5,12 +5,12 @@
 import { keydownHandler } from "prosemirror-keymap";
 import { goToNextCell } from "prosemirror-tables";
 import type { EditorProps, EditorView } from "prosemirror-view";
-import { tell } from "../pages/frame";
+import { tell } from "../ui/frame";
 import { overlayAt } from "./overlay";
 import { Places } from "./places";
-import type { Range } from "./positions";
+import type { Range } from "../sync/positions";
 import type { Intent, TextView } from "./text-view";
-import { lineEndAt } from "./typing";
+import { lineEndAt } from "../sync/typing";
 
 /** Key names, as ProseMirror writes them, and what each does. Returning false leaves the key to the next. */
 export type Keys = Record<string, () => unknown>;

@@ -3,10 +3,10 @@
 import type { Aim } from "../sync/aim";
 import type { Change } from "../sync/change";
 import type { Arrivals } from "./arrivals";
-import type { FlatText } from "./flat-text";
+import type { FlatText } from "../sync/flat-text";
 import { keepingLines } from "./own-lines";
-import type { Range, Side } from "./positions";
-import { deletedRange, type Unit } from "./typing";
+import type { Range, Side } from "../sync/positions";
+import { deletedRange, type Unit } from "../sync/typing";
 
 /** The view as a key finds it. */
 export interface Pressed {

@@ -3,7 +3,7 @@
 
 import type { EditorView } from "prosemirror-view";
 import { Places } from "./places";
-import type { Range } from "./positions";
+import type { Range } from "../sync/positions";
 
 /** The attributes for the element that has such words. `why` is what the person is told. */
 export const overlay = (why: string) => ({ "data-overlay": why });

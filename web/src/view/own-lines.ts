@@ -1,9 +1,9 @@
 // A deletion spares what others have put into the selection. Those words must stay in their own paragraph: joined to the
 // next one, they would take its place, and it would lose its style and its number.
 
-import type { FlatText } from "./flat-text";
-import type { Range } from "./positions";
-import { lineEndAt } from "./typing";
+import type { FlatText } from "../sync/flat-text";
+import type { Range } from "../sync/positions";
+import { lineEndAt } from "../sync/typing";
 
 /**
  * Takes out of the chosen parts of a range the line ends that keep others' words apart from what is left around them.

@@ -4,7 +4,7 @@
 import { TextSelection } from "prosemirror-state";
 import type { EditorView } from "prosemirror-view";
 import type { Keys } from "./input";
-import type { Side } from "./positions";
+import type { Side } from "../sync/positions";
 
 export function keysPastWidgets(viewOf: () => EditorView): Keys {
   const moves: [string, Side, typeof edgeOfLine][] = [

@@ -1,5 +1,5 @@
 import type { Node } from "prosemirror-model";
-import { lastIndex } from "./positions";
+import { lastIndex } from "../sync/positions";
 
 /** A paragraph or a gap: where it is in the flat text, without its line end, and in ProseMirror's document. */
 export interface Place {

@@ -3,7 +3,7 @@
 
 import { DOMParser, type Mark, type Node, Schema } from "prosemirror-model";
 import { tableNodes } from "prosemirror-tables";
-import type { Line } from "./flat-text";
+import type { Line } from "../sync/flat-text";
 
 /** Attributes of an element. */
 export type Attributes = Record<string, string>;

@@ -1,6 +1,6 @@
 import { type Change, splitsPair } from "../sync/change";
-import type { FlatText } from "./flat-text";
-import { movePosition, type Range } from "./positions";
+import type { FlatText } from "../sync/flat-text";
+import { movePosition, type Range } from "../sync/positions";
 
 /** How much text is drawn beyond the screen. The window moves when that has become a third as much, or twice. */
 const marginUnits = 1500;

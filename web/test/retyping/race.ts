@@ -1,8 +1,8 @@
 // Two people change one sentence on a virtual clock, and the outcome is held to the law of journal/bugs/0.4/retyping.md.
 
 import type { Conflict } from "../../src/client";
-import type { ChangeEvent, Edit, Snapshot } from "../../src/client/protocol";
-import { reactionMs } from "../../src/view/arrivals";
+import type { ChangeEvent, Edit, Snapshot } from "../../src/api/protocol";
+import { reactionMs } from "../../src/sync/typing";
 import type { Random } from "../model";
 import { Typist } from "./typist";
 import { type Plan, planOf, type Task, type WayName, ways } from "./ways";

@@ -1,7 +1,7 @@
 // A document at two sites, which hear of each other late. It lists conflicts and their wordings by the rules of docs/review.md.
 
-import type { ChangeEvent, Edit, Patch, Snapshot } from "../../src/client/protocol";
-import { joinRanges, touches } from "../../src/view/positions";
+import type { ChangeEvent, Edit, Patch, Snapshot } from "../../src/api/protocol";
+import { joinRanges, touches } from "../../src/sync/positions";
 import type { Listed, Venue } from "./race";
 
 /** An edit, and the IDs of those in its base. */

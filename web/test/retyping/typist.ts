@@ -3,12 +3,12 @@
 import { Aim } from "../../src/sync/aim";
 import { type Change, growth } from "../../src/sync/change";
 import { Sync } from "../../src/sync/sync";
-import type { ChangeEvent, Snapshot } from "../../src/client/protocol";
+import type { ChangeEvent, Snapshot } from "../../src/api/protocol";
 import { Arrivals } from "../../src/view/arrivals";
-import { FlatText } from "../../src/view/flat-text";
+import { FlatText } from "../../src/sync/flat-text";
 import { Keyboard } from "../../src/view/keyboard";
-import { moveSelected, type Range, type Side } from "../../src/view/positions";
-import type { Unit } from "../../src/view/typing";
+import { moveSelected, type Range, type Side } from "../../src/sync/positions";
+import type { Unit } from "../../src/sync/typing";
 
 /** As in the page, others' changes wait this long behind a key that only deletes. */
 const deletionRunMs = 600;

@@ -1,13 +1,13 @@
 import { isCatchUp, type Suggestion } from "../client";
-import { h, onShortcut, setText } from "../pages/dom";
-import { authorName, number } from "../pages/words";
+import { h, onShortcut, setText } from "../ui/dom";
+import { authorName, number } from "../ui/words";
 import type { StructureTools } from "../structure";
 import { longestNote, toNoteWords } from "../structure/objects";
-import type { Embedded } from "../structure/protocol";
+import type { Embedded } from "../api/layout";
 import type { Span } from "../view/decorations";
-import { movePosition, type Range } from "../view/positions";
+import { movePosition, type Range } from "../sync/positions";
 import type { TextView } from "../view/text-view";
-import type { EditorContext } from "./context";
+import type { EditorContext } from "../editor/context";
 import { patternOf, replacing, type Search } from "./matching";
 
 const mostMarked = 500;

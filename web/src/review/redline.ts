@@ -1,12 +1,11 @@
 import type { Redline, Session, Snapshot } from "../client";
-import { type Child, h } from "../pages/dom";
-import { plural } from "../pages/words";
-import { clip } from "../review/parts";
+import { type Child, h } from "../ui/dom";
+import { clip, plural } from "../ui/words";
 import { Looks } from "../structure/looks";
-import type { Paragraph, Styles } from "../structure/protocol";
+import type { Paragraph, Styles } from "../api/layout";
 import type { Change } from "../sync/change";
 import { Rope } from "../sync/rope";
-import { lastIndex } from "../view/positions";
+import { lastIndex } from "../sync/positions";
 import { paragraphsAt } from "./earlier";
 
 const pageSize = 200;

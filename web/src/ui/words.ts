@@ -53,3 +53,5 @@ export function hue(name: string): number {
 export const agentHue = 295;
 
 export const sentence = (text: string) => text.charAt(0).toUpperCase() + text.slice(1).replace(/([^.])$/, "$1.");
+
+export const clip = (text: string, longest: number) => (text.length > longest ? `${text.slice(0, longest).toWellFormed()}…` : text);

@@ -1,7 +1,7 @@
 // Word files in and out of the browser.
 
 import { type Client, isFinal, Uncertain } from "../client";
-import { displayName, mayEdit, type Visit } from "./connect";
+import { displayName, mayEdit, type Visit } from "./visit";
 import { h } from "./dom";
 import { goAndTell, tell } from "./frame";
 import { sentence, slug, toTitle } from "./words";

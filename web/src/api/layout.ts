@@ -1,6 +1,8 @@
 // The shapes of the structure API (docs/structure.md). Every offset here counts code points.
 
-import type { Range } from "../view/positions";
+import type * as rest from "./rest";
+
+type Range = Pick<rest.RunView, "from" | "to">;
 
 export interface TextFormat {
   bold?: boolean;

@@ -1,8 +1,11 @@
 // What keys do to the flat text. Nothing here knows of the browser.
 
-import { type Change, splitsPair } from "../sync/change";
+import { type Change, splitsPair } from "./change";
 import type { FlatText } from "./flat-text";
 import type { Range, Side } from "./positions";
+
+/** Longer than a person takes to stop a finger that is on its way down. */
+export const reactionMs = 600;
 
 export type Unit = "character" | "word";
 export type Sliced = Pick<FlatText, "slice">;

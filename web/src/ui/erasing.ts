@@ -1,5 +1,5 @@
 import { isFinal } from "../client";
-import type { Visit } from "./connect";
+import type { Visit } from "./visit";
 import { h } from "./dom";
 import { goAndTell, smallDialog } from "./frame";
 import { sentence } from "./words";

@@ -1,4 +1,4 @@
-import type { Change } from "../sync/change";
+import type { Change } from "./change";
 
 /** Whole lines. A block is replaced when it changes, so what was worked out from one can be kept with it. */
 export interface Block {

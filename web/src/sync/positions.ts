@@ -1,6 +1,6 @@
 // Moves positions through changes, each of which applies to the result of the one before.
 
-import { type Change, growth } from "../sync/change";
+import { type Change, growth } from "./change";
 
 export interface Range {
   from: number;
