@@ -1,18 +1,20 @@
 // The editor's undo, formatting and saving, on a real cluster but with no page: nothing is drawn, and no key is read.
 
+import type { Styles } from "../src/api/layout";
 import { type Client, Session } from "../src/client";
 import { newTypist, pause } from "../src/client/client";
 import { EditorContext } from "../src/editor/context";
 import { Formatter } from "../src/structure/formatter";
 import { Looks } from "../src/structure/looks";
-import type { Styles } from "../src/api/layout";
 import { Structured } from "../src/structure/structured";
 import type { Change } from "../src/sync/change";
-import { Sync } from "../src/sync/sync";
 import { FlatText } from "../src/sync/flat-text";
-import { type Action, History, type Move, type Travel } from "../src/view/history";
 import type { Range } from "../src/sync/positions";
-import type { Follower, Intent, Layout, TextView } from "../src/view/text-view";
+import { Sync } from "../src/sync/sync";
+import { History, type Move, type Travel } from "../src/view/history";
+import type { Action } from "../src/view/history-pieces";
+import type { Intent, Layout } from "../src/view/layout";
+import type { Follower, TextView } from "../src/view/text-view";
 
 /** What any bare editor has told its person. */
 export const notices: string[] = [];

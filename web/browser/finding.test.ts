@@ -4,8 +4,8 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { after, before, test } from "node:test";
 import type { Browser } from "playwright-core";
-import type { ItemToCheck } from "../src/client";
 import type { Structure } from "../src/api/layout";
+import type { ItemToCheck } from "../src/client";
 import { type Cluster, createDocument, startCluster } from "./cluster";
 import { launch, Person } from "./person";
 

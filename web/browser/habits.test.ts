@@ -3,8 +3,8 @@
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import type { Browser } from "playwright-core";
-import type { StructureOperation } from "../src/client";
 import type { Structure } from "../src/api/layout";
+import type { StructureOperation } from "../src/client";
 import { type Cluster, createDocument, startCluster } from "./cluster";
 import { lawyerAt } from "./lawyer";
 import { eventually, launch } from "./person";

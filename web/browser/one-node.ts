@@ -1,7 +1,7 @@
 // A real node as the venue of a race on a virtual clock. It gets each edit at once, and the race says when each page hears of it.
 
-import type { Client, Conflict } from "../src/client";
 import { type ChangeEvent, routeOf } from "../src/api/protocol";
+import type { Client, Conflict } from "../src/client";
 import type { Venue } from "../test/retyping/race";
 
 export async function atNode(client: Client, doc: string, text: string): Promise<Venue & { close(): void }> {

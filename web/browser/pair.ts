@@ -3,8 +3,8 @@
 import assert from "node:assert/strict";
 import { after, before, type TestContext } from "node:test";
 import type { Browser } from "playwright-core";
-import type { Conflict, StructureOperation, Suggestion } from "../src/client";
 import type { Structure } from "../src/api/layout";
+import type { Conflict, StructureOperation, Suggestion } from "../src/client";
 import { type Cluster, createDocument, startCluster } from "./cluster";
 import { eventually, launch, Person } from "./person";
 import { startProxy } from "./proxy";

@@ -5,13 +5,13 @@
 
 import assert from "node:assert/strict";
 import { after, before, describe, test } from "node:test";
+import type { Paragraph } from "../src/api/layout";
 import type { Edit, Patch } from "../src/api/protocol";
 import { hasOneLook } from "../src/structure/characters";
 import { pathOf, sharedDepth } from "../src/structure/path";
-import type { Paragraph } from "../src/api/layout";
 import type { TableCommand } from "../src/structure/tables";
-import { general } from "../src/sync/statement";
 import { overlaps, type Range, touches } from "../src/sync/positions";
+import { general } from "../src/sync/statement";
 import { Random } from "../test/model";
 import { type BareEditor, openBare } from "./bare-editor";
 import { type Cluster, startCluster } from "./cluster";

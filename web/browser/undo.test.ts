@@ -3,11 +3,11 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { after, before, describe, test, type TestContext } from "node:test";
+import type { Operation, Structure } from "../src/api/layout";
 import type { ItemToCheck } from "../src/client";
 import { pause } from "../src/client/client";
 import { clipOfMarked, type Marked } from "../src/structure/clip";
 import { hideSelection } from "../src/structure/hidden";
-import type { Operation, Structure } from "../src/api/layout";
 import { Random } from "../test/model";
 import { type BareEditor, notices, openBare } from "./bare-editor";
 import { type Cluster, createDocument, startCluster } from "./cluster";

@@ -2,11 +2,11 @@ import { showAccess } from "./pages/access";
 import { showCluster } from "./pages/cluster";
 import { connect } from "./pages/connect";
 import { showDocuments } from "./pages/documents";
-import { h, trusted } from "./ui/dom";
 import { showEditor } from "./pages/editor";
-import { showPage, tellOnArrival } from "./ui/frame";
 import { guardPresses } from "./pages/presses";
 import { showSpend } from "./pages/spend";
+import { h, trusted } from "./ui/dom";
+import { showPage, tellOnArrival } from "./ui/frame";
 import { acceptWordFiles } from "./ui/word-files";
 
 async function start(): Promise<void> {

@@ -1,4 +1,4 @@
-// Imports run one way. Between folders that holds for types too; within a folder, for what is left when the types are gone.
+// Imports run one way. That holds between files and between folders, and for types too.
 
 import assert from "node:assert/strict";
 import { existsSync, readdirSync, readFileSync } from "node:fs";
@@ -8,18 +8,17 @@ import { test } from "node:test";
 interface Import {
   from: string;
   to: string;
-  isType: boolean;
 }
 
 const source = join(import.meta.dirname, "../../src");
-const statement = /(?:^(?:import|export) (type )?(?:[^;]*? from )?|\bimport\()"(\.[^"]*)"/gm;
+const statement = /(?:^(?:import|export) (?:[^;]*? from )?|\bimport\()"(\.[^"]*)"/gm;
 
 function importsOf(file: string): Import[] {
-  return [...readFileSync(join(source, file), "utf8").matchAll(statement)].map(([, type, path]) => {
+  return [...readFileSync(join(source, file), "utf8").matchAll(statement)].map(([, path]) => {
     const target = join(dirname(file), path);
     const to = [`${target}.ts`, join(target, "index.ts")].find((name) => existsSync(join(source, name)));
     assert.ok(to, `${file} imports ${path}, which is no file`);
-    return { from: file, to, isType: type !== undefined };
+    return { from: file, to };
   });
 }
 
@@ -45,12 +44,11 @@ function circles(imports: Import[], partOf: (file: string) => string): string[] 
 const files = readdirSync(source, { recursive: true, encoding: "utf8" }).filter((file) => file.endsWith(".ts"));
 const imports = files.flatMap(importsOf);
 
-test("no folders import each other, even for a type", () => {
+test("no folders import each other", () => {
   assert.ok(imports.length > files.length, "the imports were not found");
   assert.deepEqual(circles(imports, dirname), []);
 });
 
-test("no files need each other to run", () => {
-  const values = imports.filter(({ isType }) => !isType);
-  assert.deepEqual(circles(values, String), []);
+test("no files import each other", () => {
+  assert.deepEqual(circles(imports, String), []);
 });

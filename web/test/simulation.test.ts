@@ -9,8 +9,8 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { type Edit, typistMark } from "../src/api/protocol";
 import { applyAll, type Change } from "../src/sync/change";
-import { type Draft, type Merge, Sync } from "../src/sync/sync";
 import { movePosition } from "../src/sync/positions";
+import { type Draft, type Merge, Sync } from "../src/sync/sync";
 import { type Answer, Cluster, Random } from "./model";
 import { inLetters, twinned } from "./twin";
 

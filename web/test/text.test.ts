@@ -3,12 +3,12 @@ import { test } from "node:test";
 import { EventParser } from "../src/client/events";
 import { headings } from "../src/editor/headings";
 import type { Change } from "../src/sync/change";
-import { Rope } from "../src/sync/rope";
 import { FlatText } from "../src/sync/flat-text";
+import { Rope } from "../src/sync/rope";
+import { deletedRange, wholePoints } from "../src/sync/typing";
 import { History } from "../src/view/history";
 import { Places } from "../src/view/places";
 import { paragraphNode, schema } from "../src/view/schema";
-import { deletedRange, wholePoints } from "../src/sync/typing";
 import { Random } from "./model";
 
 const alphabet = ["a", "b", "é", " ", "\n", "\r", "😀", "😁", "𝔸", "𝔹", "中"];

@@ -2,8 +2,8 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { Arrivals } from "../src/view/arrivals";
 import { changeAt } from "../src/sync/typing";
+import { Arrivals } from "../src/view/arrivals";
 
 const range = (from: number, to = from) => ({ from, to });
 const insert = (at: number, words: string) => ({ ...range(at), insert: words });

@@ -1,6 +1,6 @@
+import { type Ack, type Edit, isFinal, Problem } from "../api/protocol";
 import { type Link, own } from "./link";
 import { docPath } from "./path";
-import { type Ack, type Edit, isFinal, Problem } from "../api/protocol";
 
 // Edits that are made in one turn of the event loop share a request. Beyond that they are pooled only
 // when they crowd: while manyInFlight are unanswered, requests leave gapMs apart.

@@ -1,13 +1,14 @@
+import type { Ack, Edit, Listed, Node, RangeEvent, Reading, Replacement, Share, Spread, Wall, WatchEvent } from "../api/protocol";
+import { GivenUp, isFinal, Problem, routeOf, Uncertain, typistMark } from "../api/protocol";
+import type { Slice } from "../api/structure";
 import { Batcher } from "./batcher";
 import { EventParser } from "./events";
 import { type Call, Link, own, OwnError, type Query } from "./link";
 import { Negotiation } from "./negotiation";
 import { Owners } from "./owners";
 import { docPath, idInPath } from "./path";
-import type { Ack, Edit, Listed, Node, RangeEvent, Reading, Replacement, Share, Spread, Wall, WatchEvent } from "../api/protocol";
-import { GivenUp, isFinal, Problem, routeOf, Uncertain, typistMark } from "../api/protocol";
-import { type Page, Review } from "./review";
-import type { Slice } from "../api/structure";
+import type { Page } from "./requests";
+import { Review } from "./review";
 
 export interface Options {
   /** Nodes to try, the preferred one first. `discover` adds the rest. */

@@ -3,6 +3,7 @@ export { Client, newTypist, newWriter, type RangeOptions, type WordExport } from
 export * from "./negotiation";
 export * from "../api/protocol";
 export type * as rest from "../api/rest";
+export type { Page } from "./requests";
 export * from "./review";
 export * from "../api/structure";
 export { type Host, Session } from "./session";

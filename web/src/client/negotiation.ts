@@ -1,8 +1,8 @@
 // The turns of a negotiation (docs/negotiation.md).
 
-import type { Client } from "./client";
-import { docPath, idInPath } from "./path";
 import type * as rest from "../api/rest";
+import { docPath, idInPath } from "./path";
+import type { Requests } from "./requests";
 import type { Suggestion } from "./review";
 
 /** What a person should know of their last answer before a turn is tracked against it. */
@@ -37,7 +37,7 @@ export interface TurnPreview extends Omit<rest.PreviewAnswer, "overruled">, Part
 /** One document's negotiation. Every request is repeated, at any site, until it has a definite answer, and takes effect once. */
 export class Negotiation {
   constructor(
-    private client: Client,
+    private client: Requests,
     private doc: string,
     private author?: string,
   ) {}

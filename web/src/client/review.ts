@@ -1,18 +1,11 @@
 // Suggestions, conflicts, comments and history (docs/review.md, docs/history.md). Every offset here counts code points.
 
-import type { Client } from "./client";
-import type { Query } from "./link";
-import { docPath, idInPath } from "./path";
 import type { Ack, Snapshot } from "../api/protocol";
 import type * as rest from "../api/rest";
 import type { ItemToCheck, Slice, StructureOperation } from "../api/structure";
-
-export interface Page<T> {
-  /** The same for all the pages of a document's list. */
-  version: string;
-  items: T[];
-  next?: string;
-}
+import type { Query } from "./link";
+import { docPath, idInPath } from "./path";
+import type { Requests } from "./requests";
 
 /** An item of a list, with the version that its offsets refer to. */
 export type AtVersion<T> = T & { version: string };
@@ -63,7 +56,7 @@ export interface ListOptions {
 /** One document's review. Every request is repeated, at any site, until it has a definite answer, and takes effect once. */
 export class Review {
   constructor(
-    private client: Client,
+    private client: Requests,
     private doc: string,
     private author?: string,
   ) {}

@@ -1,3 +1,5 @@
+import type { Ack, CatchUp, CatchUpRequest, ChangeEvent, Cursor, Edit, Snapshot, Status, WatchEvent } from "../api/protocol";
+import { isFinal, isUnknownVersion, routeOf } from "../api/protocol";
 import { type Change, countPoints } from "../sync/change";
 import type { Held } from "../sync/held";
 import type { Overlap } from "../sync/overlap";
@@ -6,8 +8,6 @@ import type { Stated } from "../sync/statement";
 import { type Draft, Sync } from "../sync/sync";
 import { type Client, newWriter, pause } from "./client";
 import { docPath } from "./path";
-import type { Ack, CatchUp, CatchUpRequest, ChangeEvent, Cursor, Edit, Snapshot, Status, WatchEvent } from "../api/protocol";
-import { isFinal, isUnknownVersion, routeOf } from "../api/protocol";
 
 /** What a session needs from the page that shows it. */
 export interface Host {

@@ -1,10 +1,10 @@
+import { isFinal } from "../api/protocol";
 import type { ChangeEvent, Session } from "../client";
 import { pause } from "../client/client";
 import type { Query } from "../client/link";
-import { isFinal } from "../api/protocol";
+import type { Range } from "../sync/positions";
 import { h } from "../ui/dom";
 import { tell } from "../ui/frame";
-import type { Range } from "../sync/positions";
 import type { TextView } from "../view/text-view";
 import { inNextLull } from "./lull";
 

@@ -1,6 +1,6 @@
 import { type Draft, isFinal, Session } from "../client";
-import type { Visit } from "../ui/visit";
 import type { Overlap } from "../sync/overlap";
+import type { Visit } from "../ui/visit";
 import { claim, draftKeys, loadDraft, onAskedBack, outboxKeys, storeDraft, Unstored } from "./drafts";
 import { resume } from "./open";
 

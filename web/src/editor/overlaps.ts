@@ -1,7 +1,7 @@
-import { h } from "../ui/dom";
-import { plural } from "../ui/words";
 import type { Overlap } from "../sync/overlap";
 import { movePosition } from "../sync/positions";
+import { h } from "../ui/dom";
+import { plural } from "../ui/words";
 import type { TextView } from "../view/text-view";
 
 /** A labelled quotation, for a description list. */

@@ -1,9 +1,9 @@
 import type { Cursor, Reading, Session } from "../client";
+import { type Change, countPoints, countUnits } from "../sync/change";
+import { movePosition } from "../sync/positions";
 import { h } from "../ui/dom";
 import { authorName, hue, siteName } from "../ui/words";
-import { type Change, countPoints, countUnits } from "../sync/change";
 import type { Decoration } from "../view/decorations";
-import { movePosition } from "../sync/positions";
 import type { TextView } from "../view/text-view";
 
 const repeatMs = 5000;

@@ -1,5 +1,5 @@
-import type { EditorContext } from "./context";
 import { h } from "../ui/dom";
+import type { EditorContext } from "./context";
 
 /** A third of the API's bound in bytes, which no script can then pass. */
 const mostCommentUnits = 5000;

@@ -1,13 +1,13 @@
+import type { Embedded } from "../api/layout";
 import { isCatchUp, type Suggestion } from "../client";
-import { h, onShortcut, setText } from "../ui/dom";
-import { authorName, number } from "../ui/words";
+import type { EditorContext } from "../editor/context";
 import type { StructureTools } from "../structure";
 import { longestNote, toNoteWords } from "../structure/objects";
-import type { Embedded } from "../api/layout";
-import type { Span } from "../view/decorations";
 import { movePosition, type Range } from "../sync/positions";
+import { h, onShortcut, setText } from "../ui/dom";
+import { authorName, number } from "../ui/words";
+import type { Span } from "../view/decorations";
 import type { TextView } from "../view/text-view";
-import type { EditorContext } from "../editor/context";
 import { patternOf, replacing, type Search } from "./matching";
 
 const mostMarked = 500;

@@ -1,14 +1,14 @@
 import { isFinal, type Negotiation, type Received, type Turn, type Turns } from "../client";
 import { pause } from "../client/client";
 import type { EditorContext } from "../editor/context";
+import type { ReviewTools } from "../review";
 import { openVersion } from "../review/earlier";
-import { mayEdit, type Visit } from "../ui/visit";
+import { action } from "../review/parts";
 import { h } from "../ui/dom";
 import { smallDialog, tell } from "../ui/frame";
+import { mayEdit, type Visit } from "../ui/visit";
 import { chooseFiles, openWordFiles, saveFile, takeDroppedFiles } from "../ui/word-files";
 import { authorName, number, plural, sentence, when } from "../ui/words";
-import type { ReviewTools } from "../review";
-import { action } from "../review/parts";
 import { showSending } from "./send";
 
 /** Long enough to try every site. */

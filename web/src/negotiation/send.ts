@@ -1,7 +1,7 @@
 import { isFinal, type Negotiation, type TurnPreview, type Turns, type TurnTerms } from "../client";
+import { action, byline, inPart, openDialog, replacement } from "../review/parts";
 import { type Child, h } from "../ui/dom";
 import { plural, sentence } from "../ui/words";
-import { action, byline, inPart, openDialog, replacement } from "../review/parts";
 
 const origins = {
   import: "The Word file that we opened was theirs. Track all that we have changed in it.",

@@ -1,9 +1,9 @@
 // The administrator's page: ethical walls, credentials, and the audit log.
 
 import type { Client, Spread, Wall } from "../client";
-import type { Visit } from "../ui/visit";
 import { type Child, h } from "../ui/dom";
 import { showPage } from "../ui/frame";
+import type { Visit } from "../ui/visit";
 import { staleNote } from "./stale";
 import { strangersIn, unmatched } from "./wall-gaps";
 

@@ -1,13 +1,13 @@
 import type { Client, ClusterView, Usage } from "../client";
 import { pause } from "../client/client";
 import { Link } from "../client/link";
-import { drawChart } from "./chart";
-import type { Visit } from "../ui/visit";
 import { type Child, h, setting } from "../ui/dom";
-import { faultButtons } from "./faults";
 import { showPage } from "../ui/frame";
-import { condition, drawSites, linkFrom, listWaits, siteColour, type Views } from "./sites";
+import type { Visit } from "../ui/visit";
 import { authorName, compact, duration, number, plural, siteName } from "../ui/words";
+import { drawChart } from "./chart";
+import { faultButtons } from "./faults";
+import { condition, drawSites, linkFrom, listWaits, siteColour, type Views } from "./sites";
 
 const periodMs = 1000;
 const lagSamples = 120;

@@ -1,9 +1,9 @@
 import { Client, isFinal, type Me, type Node } from "../client";
 import { discardDrafts, draftedDocuments, onSigningOut } from "../editor/drafts";
-import { displayName, type Visit } from "../ui/visit";
-import { drawCurtain } from "./curtain";
 import { h } from "../ui/dom";
 import { ask, showPage } from "../ui/frame";
+import { displayName, type Visit } from "../ui/visit";
+import { drawCurtain } from "./curtain";
 import { endSignOn, goToProvider, hasTriedSignOn, offersSignOn, onSharedCredential, returnFromProvider, sharedCredential } from "./sign-on";
 
 export const whoAmI = (client: Client) => client.call<Me>("/v1/me", { query: { doc: location.pathname.match(/^\/d\/(.+)/)?.[1] } });

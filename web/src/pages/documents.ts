@@ -1,12 +1,12 @@
 import { isFinal, type Listed } from "../client";
 import { draftedDocuments } from "../editor/drafts";
-import { signOut } from "./connect";
-import { displayName, mayEdit, type Visit } from "../ui/visit";
 import { h } from "../ui/dom";
 import { goTo, showPage } from "../ui/frame";
-import { staleNote } from "./stale";
+import { displayName, mayEdit, type Visit } from "../ui/visit";
 import { chooseWordFile } from "../ui/word-files";
 import { number, slug, toTitle, when } from "../ui/words";
+import { signOut } from "./connect";
+import { staleNote } from "./stale";
 
 const rowsAtOnce = 200;
 /** The API lists by name, so all must be fetched to sort them otherwise. Beyond so many, the person has to search. */

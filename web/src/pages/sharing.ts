@@ -1,6 +1,6 @@
 import type { Share } from "../client";
-import type { Visit } from "../ui/visit";
 import { h } from "../ui/dom";
+import type { Visit } from "../ui/visit";
 import { staleNote } from "./stale";
 
 /** Opens the list of a document's shares. */

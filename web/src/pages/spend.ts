@@ -1,8 +1,8 @@
-import { gridLines, roundUp } from "./chart";
-import type { Visit } from "../ui/visit";
 import { type Child, h, svg } from "../ui/dom";
 import { showPage } from "../ui/frame";
+import type { Visit } from "../ui/visit";
 import { compact, number } from "../ui/words";
+import { gridLines, roundUp } from "./chart";
 
 const groupings = { doc: "Document", agent: "Agent", model: "Model" };
 type Grouping = keyof typeof groupings;

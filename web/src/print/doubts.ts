@@ -1,10 +1,10 @@
 // What makes a printout unfit to rely on: conflicts, items to check, and not knowing of them.
 
 import type { Conflict, ItemToCheck, Session } from "../client";
+import type { Range } from "../sync/positions";
 import { h } from "../ui/dom";
 import { authorName, clip } from "../ui/words";
 import type { Decoration } from "../view/decorations";
-import type { Range } from "../sync/positions";
 import { askNow } from "./ask-now";
 
 export type PlacedConflict = Range & { item: Conflict };

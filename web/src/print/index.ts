@@ -1,10 +1,10 @@
 // The screen has only a little of the text, and no pages, so printing draws all of it afresh.
 
 import type { EditorContext } from "../editor/context";
-import { onShortcut } from "../ui/dom";
-import { tell } from "../ui/frame";
 import type { StructureExcerpt } from "../structure/excerpt";
 import type { Structured } from "../structure/structured";
+import { onShortcut } from "../ui/dom";
+import { tell } from "../ui/frame";
 import { askNow } from "./ask-now";
 import { type Doubts, findDoubts, type PlacedConflict } from "./doubts";
 import { Paper } from "./paper";

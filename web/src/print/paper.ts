@@ -1,13 +1,13 @@
-import { type Child, h } from "../ui/dom";
+import type { Embedded } from "../api/layout";
 import { drawBlocks } from "../structure/blocks";
 import type { StructureExcerpt } from "../structure/excerpt";
 import type { Looks } from "../structure/looks";
 import { decorateObjects, drawNote, drawObject, isNote } from "../structure/objects";
-import type { Embedded } from "../api/layout";
-import { Canvas } from "../view/canvas";
-import { Decorations } from "../view/decorations";
 import type { FlatText } from "../sync/flat-text";
 import type { Range } from "../sync/positions";
+import { type Child, h } from "../ui/dom";
+import { Canvas } from "../view/canvas";
+import { Decorations } from "../view/decorations";
 import type { Doubt } from "./doubts";
 import { drawMargin, hasMarginRules, marginRules } from "./margins";
 import type { Printout, Section } from "./protocol";

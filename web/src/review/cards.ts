@@ -1,11 +1,11 @@
 import { isFinal, type Suggestion } from "../client";
 import { idInPath } from "../client/path";
-import { type Child, h } from "../ui/dom";
-import { authorName, clip, plural, sentence } from "../ui/words";
 import { countUnits } from "../sync/change";
-import { toProperties } from "../sync/statement";
 import type { FlatText } from "../sync/flat-text";
 import { joinRanges } from "../sync/positions";
+import { toProperties } from "../sync/statement";
+import { type Child, h } from "../ui/dom";
+import { authorName, clip, plural, sentence } from "../ui/words";
 import { canBeCountered } from "./counter";
 import { type ConflictMark, hueOf, type Mark, type SuggestionMark } from "./marks";
 import type { Decision } from "./outbox";

@@ -1,13 +1,13 @@
 import type { EditorContext } from "../editor/context";
+import { draftKey, RemarkForm } from "../editor/remark-form";
+import { moveRange, type Range } from "../sync/positions";
 import { h } from "../ui/dom";
 import { tell } from "../ui/frame";
-import { moveRange, type Range } from "../sync/positions";
+import { clip } from "../ui/words";
 import type { Note } from "./margin";
 import type { CommentMark } from "./marks";
 import type { Outbox, Outgoing } from "./outbox";
 import { byline, card } from "./parts";
-import { clip } from "../ui/words";
-import { draftKey, RemarkForm } from "../editor/remark-form";
 
 export const newCommentKey = "new comment";
 

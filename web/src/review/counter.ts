@@ -1,13 +1,13 @@
 import { isFinal, type Suggestion } from "../client";
 import { idInPath } from "../client/path";
 import type { EditorContext } from "../editor/context";
+import { draftKey, RemarkForm } from "../editor/remark-form";
 import { type Child, h } from "../ui/dom";
 import { smallDialog } from "../ui/frame";
 import { clip, sentence } from "../ui/words";
 import type { SuggestionMark } from "./marks";
 import type { Decision } from "./outbox";
 import { replacement } from "./parts";
-import { draftKey, RemarkForm } from "../editor/remark-form";
 
 const longestCounter = 100_000;
 

@@ -1,15 +1,15 @@
 // Opens, downloads and restores a version of any age.
 
+import type { Paragraph, Structure } from "../api/layout";
 import type { Session } from "../client";
+import type { EditorContext } from "../editor/context";
+import { drawNote, isNote } from "../structure/objects";
 import { h } from "../ui/dom";
 import { tell } from "../ui/frame";
 import { saveFile } from "../ui/word-files";
 import { number, plural } from "../ui/words";
 import { differingParagraphs } from "./compare";
 import { action, openDialog, replacement } from "./parts";
-import { drawNote, isNote } from "../structure/objects";
-import type { Paragraph, Structure } from "../api/layout";
-import type { EditorContext } from "../editor/context";
 
 const mostParagraphs = 300;
 

@@ -1,9 +1,9 @@
 import type { HistoryEntry, Review } from "../client";
 import type { EditorContext } from "../editor/context";
-import { offerToRestore } from "./earlier";
 import { h } from "../ui/dom";
 import { tell } from "../ui/frame";
 import { authorName, clip, plural, sentence, when } from "../ui/words";
+import { offerToRestore } from "./earlier";
 import { action, byline, replacement } from "./parts";
 
 const entriesAtOnce = 100;

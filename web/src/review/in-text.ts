@@ -1,11 +1,11 @@
 // How suggestions, comments and conflicts look in the text.
 
-import { type Child, h } from "../ui/dom";
 import { clipOfSlice, gridOf } from "../structure/clip";
 import { type Change, countUnits } from "../sync/change";
+import { type Range, touches } from "../sync/positions";
+import { type Child, h } from "../ui/dom";
 import type { Decoration } from "../view/decorations";
 import { overlay } from "../view/overlay";
-import { type Range, touches } from "../sync/positions";
 import type { TextView } from "../view/text-view";
 import { hueOf, type Mark, type SuggestionMark, withPilcrows } from "./marks";
 

@@ -1,13 +1,13 @@
 import type { Byline, Review } from "../client";
 import type { EditorContext } from "../editor/context";
-import { mayChangeText, mayEdit, type Visit } from "../ui/visit";
+import type { Change } from "../sync/change";
+import { type Range, touches } from "../sync/positions";
 import { h } from "../ui/dom";
-import { sentence } from "../ui/words";
 import { tell } from "../ui/frame";
 import { menu } from "../ui/menu";
-import type { Change } from "../sync/change";
+import { mayChangeText, mayEdit, type Visit } from "../ui/visit";
+import { sentence } from "../ui/words";
 import type { Decoration } from "../view/decorations";
-import { type Range, touches } from "../sync/positions";
 import { Board, start } from "./board";
 import { showByAuthor } from "./by-author";
 import { Cards } from "./cards";

@@ -1,9 +1,9 @@
 // Suggestions, comments and conflicts at their positions in the view.
 
 import type { AtVersion, Comment, Conflict, Suggestion } from "../client";
-import { agentHue, authorName, hue } from "../ui/words";
 import { type Change, countPoints } from "../sync/change";
 import { joinRanges, moveRange, type Range } from "../sync/positions";
+import { agentHue, authorName, hue } from "../ui/words";
 
 interface MarkOf<Kind, Item> extends Range {
   kind: Kind;

@@ -1,10 +1,10 @@
 // What is pasted into a suggestion keeps its formatting, since a script or a strike can change its meaning.
 
 import type { Slice } from "../client";
-import type { Clip } from "../sync/clip";
 import { isShown } from "../structure/excerpt";
 import { reportDropped } from "../structure/fitting";
 import { type Change, countPoints } from "../sync/change";
+import type { Clip } from "../sync/clip";
 import { pick, rangesOf, toProperties } from "../sync/statement";
 
 /** Some words of one line that have a look. */

@@ -1,11 +1,11 @@
+import type { Paragraph, Styles } from "../api/layout";
 import type { Redline, Session, Snapshot } from "../client";
+import { Looks } from "../structure/looks";
+import type { Change } from "../sync/change";
+import { lastIndex } from "../sync/positions";
+import { Rope } from "../sync/rope";
 import { type Child, h } from "../ui/dom";
 import { clip, plural } from "../ui/words";
-import { Looks } from "../structure/looks";
-import type { Paragraph, Styles } from "../api/layout";
-import type { Change } from "../sync/change";
-import { Rope } from "../sync/rope";
-import { lastIndex } from "../sync/positions";
 import { paragraphsAt } from "./earlier";
 
 const pageSize = 200;

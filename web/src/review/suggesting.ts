@@ -1,13 +1,13 @@
+import type { CatchUp, Edit } from "../api/protocol";
 import type { Session, Slice } from "../client";
 import { pause } from "../client/client";
-import type { CatchUp, Edit } from "../api/protocol";
 import type { EditorContext } from "../editor/context";
-import { tell } from "../ui/frame";
 import { clipOfSlice } from "../structure/clip";
 import { type Change, countPoints } from "../sync/change";
-import { mostSteps } from "../view/history";
 import { moveRange, type Range, touches } from "../sync/positions";
-import type { Intent } from "../view/text-view";
+import { tell } from "../ui/frame";
+import { mostSteps } from "../view/history";
+import type { Intent } from "../view/layout";
 import type { Outbox, Outgoing } from "./outbox";
 import { hasOnlyFormatting, joined, looksOf, type Pasted, pastedAs, pastedOf, retyped } from "./pasted";
 import { acceptedAt, covers, disturbs, extend, inOrder, isEmpty, partsBetween, precedes, remainder, shorten, withFirst } from "./proposal";

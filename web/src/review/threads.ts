@@ -1,13 +1,13 @@
 import { type Byline, isFinal, type Reply } from "../client";
 import { idInPath } from "../client/path";
 import type { EditorContext } from "../editor/context";
+import { draftKey, RemarkForm } from "../editor/remark-form";
 import { h } from "../ui/dom";
 import { tell } from "../ui/frame";
 import { authorName, clip, sentence } from "../ui/words";
 import { type CommentMark, type Mark, wordsOf } from "./marks";
 import type { Decision } from "./outbox";
 import { action, byline, card } from "./parts";
-import { draftKey, RemarkForm } from "../editor/remark-form";
 
 /** What the person may do with comments, and what does it. */
 interface Actions {

@@ -1,7 +1,7 @@
 import type { NamedVersion } from "../client";
+import type { EditorContext } from "../editor/context";
 import { h } from "../ui/dom";
 import { authorName, slug, when } from "../ui/words";
-import type { EditorContext } from "../editor/context";
 import { openVersion } from "./earlier";
 import { showRedline } from "./redline";
 

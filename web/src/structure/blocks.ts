@@ -1,6 +1,7 @@
 // Draws lines as paragraphs and tables, and says what must not be deleted from them.
 
 import type { Node } from "prosemirror-model";
+import type { Cell } from "../api/layout";
 import { plainParagraph } from "../editor/typography";
 import type { Change } from "../sync/change";
 import type { FlatText, Line } from "../sync/flat-text";
@@ -8,7 +9,6 @@ import type { Range } from "../sync/positions";
 import { paragraphNode, schema } from "../view/schema";
 import type { Properties, StructureExcerpt } from "./excerpt";
 import { colour, type Drawn, type Looks } from "./looks";
-import type { Cell } from "../api/layout";
 
 interface Item {
   node: Node;

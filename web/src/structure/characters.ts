@@ -1,11 +1,11 @@
 // The page holds structure as one Character for each unit of the text. Neighbours that are alike share theirs.
 
+import type { ParagraphFormat } from "../api/layout";
 import type { Slice, SliceParagraph, Values } from "../client";
 import { countPoints, countUnits, splitsPair } from "../sync/change";
 import { type Character, differingKeys, type Mark, rangePrefix, rangesOf, type Setting } from "../sync/statement";
 import { toProperties, withValues } from "../sync/statement";
 import { cellsOf, pathOf, randomNumber } from "./path";
-import type { ParagraphFormat } from "../api/layout";
 
 /** Stands for a clause number until the cluster has worked it out. */
 const unknownLabel = "…";

@@ -1,7 +1,7 @@
+import type { OutlinePage } from "../api/layout";
 import type { EditorContext } from "../editor/context";
 import { type Heading, headings } from "../editor/headings";
 import { moveSorted } from "../sync/positions";
-import type { OutlinePage } from "../api/layout";
 import type { Structured } from "./structured";
 
 /** An outline reads the whole document, so a long one is asked for less often. */

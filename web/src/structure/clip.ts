@@ -1,15 +1,15 @@
 // Formatted text that is on its way through the clipboard.
 
+import type { Operation } from "../api/layout";
 import type { Slice } from "../client";
 import type { Clip } from "../sync/clip";
-import { type Character, lookWith, toValues, withValues } from "../sync/statement";
 import type { FlatText } from "../sync/flat-text";
 import type { Range } from "../sync/positions";
+import { type Character, lookWith, toValues, withValues } from "../sync/statement";
 import { charactersOf, markOf, plainCharacter, positionsOfLF, withProps } from "./characters";
 import type { StructureExcerpt } from "./excerpt";
 import type { Looks } from "./looks";
 import { encodePath, lineStep, newContainer, pathOf, sharedDepth } from "./path";
-import type { Operation } from "../api/layout";
 
 /** Words with the operations that format them, as HTML is read. Their positions count from its start. */
 export interface Marked extends Pick<Clip, "text" | "dropped"> {

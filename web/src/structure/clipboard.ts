@@ -2,18 +2,29 @@
 
 import type { Slice } from "../client";
 import type { EditorContext } from "../editor/context";
-import { tell } from "../ui/frame";
+import type { Clip } from "../sync/clip";
 import type { Range } from "../sync/positions";
-import type { Intent } from "../view/text-view";
+import { tell } from "../ui/frame";
+import type { Intent } from "../view/layout";
 import { charactersOf, markOf, sliceOf } from "./characters";
 import { type Carried, clipOfMarked, clipOfSlice, fill, gridOf, pathsIn, sliceType, toHTML } from "./clip";
-import type { Clip } from "../sync/clip";
 import type { StructureExcerpt } from "./excerpt";
+import type { StructureFeed } from "./feed";
 import { areOwnRows } from "./fitting";
+import type { Looks } from "./looks";
 import { parseHTML, withEdgeSpaces, withLostBreaks } from "./paste";
 import { holds, innermost, pathOf, sharedDepth } from "./path";
-import type { Structured } from "./structured";
+import type { Planner } from "./planner";
 import { TableGrid } from "./tables";
+
+/** What the clipboard needs of the document's structure. */
+interface Sheet {
+  readonly excerpt: StructureExcerpt;
+  readonly feed: StructureFeed;
+  readonly hasStructure: boolean;
+  readonly looks: Looks;
+  readonly planner: Planner;
+}
 
 const slicePatienceMs = 20_000;
 
@@ -32,7 +43,7 @@ export class Clipboard {
 
   constructor(
     private editor: EditorContext,
-    private structured: Structured,
+    private structured: Sheet,
   ) {}
 
   /** Takes up what this tab's last page had cut and not pasted, and leaves the same for its next. */

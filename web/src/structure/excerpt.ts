@@ -1,9 +1,9 @@
+import type { Field, Run, Structure, Table, TextFormat } from "../api/layout";
 import type { Slice, StructureOperation, Values } from "../client";
 import { type Change, growth } from "../sync/change";
-import { type Anchored, type Character, lookWith, type Mark, type Stated, toProperties } from "../sync/statement";
 import { lastIndex, movePosition, moveRange, type Range } from "../sync/positions";
+import { type Anchored, type Character, lookWith, type Mark, type Stated, toProperties } from "../sync/statement";
 import { charactersOf, copyOf, markOf, positionsOfLF, restyled, typedCharacter, withSetting } from "./characters";
-import type { Field, Run, Structure, Table, TextFormat } from "../api/layout";
 
 /** A paragraph's mark, with the position of its LF. */
 export interface Properties extends Mark {

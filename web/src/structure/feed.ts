@@ -1,14 +1,14 @@
+import type { Structure } from "../api/layout";
 import { type ChangeEvent, isCatchUp, type Session, type Slice } from "../client";
 import { pause } from "../client/client";
 import type { Query } from "../client/link";
 import { offlineMs } from "../editor/indicator";
 import { inNextLull } from "../editor/lull";
 import { type Change, countUnits, growth, snap } from "../sync/change";
-import { blindManner, general, type Stated } from "../sync/statement";
 import { movePosition, type Range, touches } from "../sync/positions";
+import { blindManner, general, type Stated } from "../sync/statement";
 import type { TextView } from "../view/text-view";
 import { StructureExcerpt } from "./excerpt";
-import type { Structure } from "../api/layout";
 
 /** How much is held beyond what is drawn. More is asked for when less than a third of that is left. */
 const marginUnits = 12_000;

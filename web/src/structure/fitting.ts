@@ -1,11 +1,11 @@
 // Fits what is pasted to its new place. What has been cut is moved, with its IDs. Whatever is still in the text is copied.
 
+import type { Clip } from "../sync/clip";
+import type { Range } from "../sync/positions";
+import { type Anchored, type Character, type Mark, rangePrefix, rangesOf, withValues } from "../sync/statement";
 import { tell } from "../ui/frame";
 import { plural } from "../ui/words";
-import { type Anchored, type Character, type Mark, rangePrefix, rangesOf, withValues } from "../sync/statement";
-import type { Range } from "../sync/positions";
 import { copyOf, isRemark, newID, restyled, withProps, withSetting } from "./characters";
-import type { Clip } from "../sync/clip";
 import { isShown, type StructureExcerpt } from "./excerpt";
 import type { Looks } from "./looks";
 import { type Container, downTo, encodePath, innermost, isSameContainer, type Path, pathOf, renamed, sharedDepth } from "./path";

@@ -1,10 +1,10 @@
 // Hidden words are an object, and not in the text. Hiding and showing them are steps of undo like any other.
 
 import type { EditorContext } from "../editor/context";
-import { tell } from "../ui/frame";
 import { growth, snap } from "../sync/change";
-import { type Anchored, type Character, withValues } from "../sync/statement";
 import type { Range } from "../sync/positions";
+import { type Anchored, type Character, withValues } from "../sync/statement";
+import { tell } from "../ui/frame";
 import { newID, restyled, sliceOf } from "./characters";
 import { clipOfSlice } from "./clip";
 import { isShown, type PlacedObject, type StructureExcerpt } from "./excerpt";

@@ -1,13 +1,13 @@
+import type { Embedded } from "../api/layout";
 import type { EditorContext } from "../editor/context";
+import { draftKey, RemarkForm } from "../editor/remark-form";
+import { moveRange, moveSorted, overlaps, type Range } from "../sync/positions";
 import { type Child, h } from "../ui/dom";
 import { smallDialog, tell } from "../ui/frame";
 import { clip } from "../ui/words";
-import { draftKey, RemarkForm } from "../editor/remark-form";
-import { moveRange, moveSorted, overlaps, type Range } from "../sync/positions";
 import type { Formatter } from "./formatter";
 import { Inserting } from "./inserting";
 import { longestNote, toAddress, toNoteWords } from "./objects";
-import type { Embedded } from "../api/layout";
 import type { Structured } from "./structured";
 
 const mostClauses = 100;

@@ -1,11 +1,11 @@
 // Adds and changes notes, links and cross-references. Each is a step of undo, and is kept in the draft like a keystroke.
 
+import type { Field } from "../api/layout";
 import type { EditorContext } from "../editor/context";
 import { snap } from "../sync/change";
-import { type Anchored, rangePrefix, rangesOf, withValues } from "../sync/statement";
 import { movePosition, type Range } from "../sync/positions";
+import { type Anchored, rangePrefix, rangesOf, withValues } from "../sync/statement";
 import { newID } from "./characters";
-import type { Field } from "../api/layout";
 import type { Structured } from "./structured";
 
 /** The tags that put a new link within a file's own fields, and a new reference within a link (docs/structure.md). */

@@ -1,8 +1,8 @@
 // Word's properties as CSS. A length in points is scaled by --pt, and an indent by --indent, which is less on a narrow screen.
 
+import type { ParagraphFormat, Style, Styles, TextFormat } from "../api/layout";
 import type { Mark } from "../sync/statement";
 import type { Attributes } from "../view/schema";
-import type { ParagraphFormat, Style, Styles, TextFormat } from "../api/layout";
 
 /** How a paragraph is drawn. */
 export type Drawn = Pick<Mark, "label" | "format" | "cells">;

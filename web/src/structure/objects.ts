@@ -1,12 +1,12 @@
 // Fields, footnotes and what is kept but cannot be shown, as decorations.
 
+import type { Embedded, Field } from "../api/layout";
+import type { FlatText } from "../sync/flat-text";
+import type { Range } from "../sync/positions";
 import { h } from "../ui/dom";
 import type { Decoration } from "../view/decorations";
-import type { FlatText } from "../sync/flat-text";
 import { overlay } from "../view/overlay";
-import type { Range } from "../sync/positions";
 import { isShown, type StructureExcerpt } from "./excerpt";
-import type { Embedded, Field } from "../api/layout";
 
 export const isNote = ({ kind }: Pick<Embedded, "kind">) => kind === "footnote" || kind === "endnote";
 

@@ -1,10 +1,10 @@
 // Reads the HTML that Word, or another program, puts on the clipboard. Emphasis, headings, numbering and tables are
 // kept. Fonts, sizes and colours are not: pasted words should look like the contract that they go into.
 
-import { trusted } from "../ui/dom";
-import { lastIndex } from "../sync/positions";
-import { type Marked, shift } from "./clip";
 import type { Operation, ParagraphFormat, Settings, TextFormat } from "../api/layout";
+import { lastIndex } from "../sync/positions";
+import { trusted } from "../ui/dom";
+import { type Marked, shift } from "./clip";
 
 /** Names the list for pasted items. Those with the same `source` were one list. */
 export type ListChooser = (bulleted: boolean, source: string) => string;

@@ -1,7 +1,7 @@
 // A paragraph's "in" property names the tables, rows and cells that hold it, outermost first.
 
-import type { Values } from "../client";
 import type { Cell } from "../api/layout";
+import type { Values } from "../client";
 
 const kinds = ["", "table", "row", "cell", "wrapper"] as const;
 

@@ -1,13 +1,14 @@
 // Works out the whole result of a key, a paste, an undo or a redo: each new character's look, each line's mark and each object's place.
 
 import { growth, splitsPair } from "../sync/change";
+import type { Clip } from "../sync/clip";
+import { movePosition, type Range } from "../sync/positions";
 import { type Anchored, type Character, differingKeys, general, type Manner, type Mark, pick } from "../sync/statement";
 import { rangePrefix, rangesOf, type Stated, type Statement, toProperties } from "../sync/statement";
-import type { Memory, Move, Replacement } from "../view/history";
-import { movePosition, type Range } from "../sync/positions";
-import type { Intent } from "../view/text-view";
+import type { Move, Replacement } from "../view/history";
+import type { Memory } from "../view/history-pieces";
+import type { Intent } from "../view/layout";
 import { copyOf, hasOneLook, isSameParagraph, markOf, newID, positionsOfLF, withSetting } from "./characters";
-import type { Clip } from "../sync/clip";
 import { isShown, type PlacedObject, type StructureExcerpt } from "./excerpt";
 import { type Fitting, moved } from "./fitting";
 import { asRead } from "./objects";

@@ -2,6 +2,7 @@
 // changed back only while it still has the value that the step gave it. So a colleague's formatting stays, heard of or not.
 
 import type { StructureOperation, Values } from "../client";
+import type { Range } from "../sync/positions";
 import {
   type Anchored,
   differingKeys,
@@ -13,8 +14,7 @@ import {
   type Stated,
   type Statement,
 } from "../sync/statement";
-import type { Action, Noted } from "../view/history";
-import type { Range } from "../sync/positions";
+import type { Action, Noted } from "../view/history-pieces";
 import type { TextView } from "../view/text-view";
 import type { StructureFeed } from "./feed";
 import { asRead, isNote } from "./objects";

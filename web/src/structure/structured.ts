@@ -1,14 +1,15 @@
+import type { Paragraph, Structure, Styles } from "../api/layout";
 import type { SliceParagraph } from "../client";
 import type { EditorContext, Placed } from "../editor/context";
 import { offlineMs } from "../editor/indicator";
-import { tell } from "../ui/frame";
 import type { Change } from "../sync/change";
-import { type Character, rangesOf } from "../sync/statement";
 import type { FlatText, Line } from "../sync/flat-text";
-import type { Move } from "../view/history";
 import type { Range } from "../sync/positions";
+import { type Character, rangesOf } from "../sync/statement";
+import { tell } from "../ui/frame";
+import type { Move } from "../view/history";
+import type { Intent, Layout } from "../view/layout";
 import type { Attributes } from "../view/schema";
-import type { Intent, Layout } from "../view/text-view";
 import { drawBlocks, sparingCells, wholeRows } from "./blocks";
 import { markOf } from "./characters";
 import { Clipboard } from "./clipboard";
@@ -18,7 +19,6 @@ import { Fitting, reportDropped } from "./fitting";
 import { Looks, noStyles } from "./looks";
 import { decorateObjects } from "./objects";
 import { Planner } from "./planner";
-import type { Paragraph, Structure, Styles } from "../api/layout";
 import { Steps } from "./steps";
 
 /** How long the page waits for the structure before it shows the text without. */

@@ -1,9 +1,9 @@
 // The Table menu's commands, as changes to the text. They are made, saved and undone as keys are.
 
 import type { Change } from "../sync/change";
+import type { Clip } from "../sync/clip";
 import { rangePrefix } from "../sync/statement";
 import { copyOf, withProps } from "./characters";
-import type { Clip } from "../sync/clip";
 import type { StructureExcerpt } from "./excerpt";
 import { type Container, downTo, encodePath, innermost, isSameContainer, lineStep, type Path, pathOf, randomNumber, renamed } from "./path";
 import type { Formatting } from "./steps";

@@ -1,10 +1,10 @@
 import { type AtVersion, isFinal, type ItemToCheck } from "../client";
 import type { EditorContext } from "../editor/context";
+import { movePosition, type Range } from "../sync/positions";
 import { h, setText } from "../ui/dom";
 import { endNotice, tell } from "../ui/frame";
 import { authorName, clip, number } from "../ui/words";
 import type { Decoration } from "../view/decorations";
-import { movePosition, type Range } from "../sync/positions";
 import type { Formatter } from "./formatter";
 import type { Structured } from "./structured";
 

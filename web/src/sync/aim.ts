@@ -1,10 +1,10 @@
 // Says which of others' changes the person cannot have read when they press a key, and when one run of keys ends and the next begins.
 
-import { reach, reactionMs, type Sliced, type Unit } from "./typing";
-import { moveSelected, type Range, type Side, touches } from "./positions";
 import { type Change, growth } from "./change";
+import { moveSelected, type Range, type Side, touches } from "./positions";
 import { type Claim, type Erasure, type Key, Run } from "./run";
 import { mostCells, Stretch, type Taken, type Unread } from "./stretch";
+import { reach, reactionMs, type Sliced, type Unit } from "./typing";
 
 /** Someone who has put the cursor at some words takes this long to see that they have changed, read the new ones and think again. */
 const readingMs = 2000;

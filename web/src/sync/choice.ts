@@ -2,11 +2,11 @@
 // since. The cluster lists that as a conflict only if an edit deletes them on a version that still has them.
 
 import type { ChangeEvent, Edit, Patch } from "../api/protocol";
-import { moveRange, overlaps, type Range, takingIn, touches } from "./positions";
 import { type Change, countPoints } from "./change";
 import type { Layer } from "./layer";
 import { rivalOf } from "./meeting";
 import { isPlain, visible } from "./pieces";
+import { moveRange, overlaps, type Range, takingIn, touches } from "./positions";
 
 /** Some selected characters, with their offset in the base and in the newest text. It counts code points. */
 interface Span {

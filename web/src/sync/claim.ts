@@ -1,11 +1,11 @@
 // Between a run of keys, which knows the view, and the cluster, which knows offsets at versions.
 
 import type { Edit } from "../api/protocol";
-import { type Range } from "./positions";
 import { type Change, splitsPair } from "./change";
 import type { Layer } from "./layer";
 import { rivalAt } from "./meeting";
 import { type Measure, visible } from "./pieces";
+import { type Range } from "./positions";
 import type { Claim, Key } from "./run";
 import type { Taken } from "./stretch";
 import type { Origin, Trail } from "./trail";

@@ -1,8 +1,8 @@
 // Unsaved text has no offsets. So a suggestion or a comment on it waits with the typing, in the same draft,
 // and keeps its place by positions in the view until the typing is saved.
 
-import { moveRange, type Range } from "./positions";
 import type { Change } from "./change";
+import { moveRange, type Range } from "./positions";
 
 export interface Held<What = unknown> {
   /** The caller's own, which must survive JSON. */

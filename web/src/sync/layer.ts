@@ -1,7 +1,7 @@
-import { lastIndex } from "./positions";
 import { type Change, snap } from "./change";
+import { fold, isPlainEdit } from "./fold";
 import { isPlain, isUntouched, type Piece, type Said, sent, shared, split, splitAll, type Stage, sum, tidy, visible } from "./pieces";
-import { fold, isPlainEdit } from "./request";
+import { lastIndex } from "./positions";
 import { Rope } from "./rope";
 import { type Anchored, type General, isGeneral, isSame, type Stated } from "./statement";
 

@@ -3,10 +3,10 @@
 // then lists the conflict by its own rule. See journal/bugs/0.3.1/page-8.md.
 
 import type { Edit, Patch } from "../api/protocol";
-import { joinRanges, lastIndex, type Range, touches } from "./positions";
 import { type Change, countPoints } from "./change";
 import type { Layer } from "./layer";
 import { isPlain, type Piece, shared, sum, visible } from "./pieces";
+import { joinRanges, lastIndex, type Range, touches } from "./positions";
 import { general } from "./statement";
 
 /** A patch that does nothing meets nothing. So a rival inserts this where it can neither delete nor carry words. The next edit deletes it. */

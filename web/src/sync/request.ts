@@ -3,25 +3,12 @@
 import type { Edit, Patch } from "../api/protocol";
 import type { Slice, SliceParagraph, StructureOperation } from "../api/structure";
 import { countPoints } from "./change";
+import { fold, isPlainEdit, mannersOf, type Outcome, type Taken } from "./fold";
 import type { Layer } from "./layer";
 import { shared } from "./pieces";
-import { type Anchored, type Character, type General, lookWith, type Manner, type Mark, type Setting } from "./statement";
-import { type Statement, toProperties } from "./statement";
+import { type Mark, toProperties } from "./statement";
 
 type Content = Pick<Edit, "patches" | "operations" | "exact" | "undo">;
-
-type Taken = Pick<Anchored, "id" | "text">;
-
-/** What the statements on some characters come to. */
-interface Outcome {
-  character?: Character;
-  looks: Setting[];
-  mark?: Mark;
-  seen?: Mark;
-  props: Setting[];
-  puts: Anchored[];
-  takes: Taken[];
-}
 
 /** A piece of the text as the edit leaves it. `at` and `length` count code points. */
 interface Part extends Outcome {
@@ -29,15 +16,6 @@ interface Part extends Outcome {
   length: number;
   text: string;
 }
-
-/** Whether a plain edit says all that some keys have done. */
-export function isPlainEdit(generals: readonly General[]): boolean {
-  const manners = new Set(mannersOf(generals));
-  manners.delete("blind");
-  return manners.size === 0 || (manners.size === 1 && (manners.has("typed") || manners.has("deleted")));
-}
-
-const mannersOf = (generals: readonly General[]): Manner[] => generals.flatMap((one) => (one.is === "manner" ? [one.manner] : []));
 
 export function contentOf(layer: Layer): Content {
   const changes = layer.changes("sent");
@@ -82,36 +60,6 @@ export function contentOf(layer: Layer): Content {
 }
 
 const isOnce = ({ op }: StructureOperation) => op === "copy_object" || op === "confirm";
-
-export function fold(statements: readonly Statement[] = []): Outcome {
-  let outcome: Outcome = { looks: [], props: [], puts: [], takes: [] };
-  for (const statement of statements) {
-    const { character } = outcome;
-    if (statement.is === "new") {
-      const { mark, objects = [] } = statement.character;
-      outcome = { character: statement.character, looks: [], mark, props: mark?.settings ?? [], puts: objects, takes: [] };
-    } else if (statement.is === "look") {
-      if (character) outcome.character = { ...character, look: lookWith(character.look, statement.setting) };
-      else outcome.looks.push(statement.setting);
-    } else if (statement.is === "props") {
-      outcome.props = [...outcome.props, statement.setting];
-    } else if (statement.is === "mark") {
-      const seen = outcome.seen ?? outcome.props.reduceRight(beforeSetting, statement.seen);
-      Object.assign(outcome, { mark: statement.mark, seen, props: statement.mark.settings ?? [] });
-    } else if (statement.is === "put") {
-      outcome.puts = [...outcome.puts, statement.object];
-    } else if (statement.is === "take") {
-      outcome.puts = outcome.puts.filter(({ id }) => id !== statement.id);
-      outcome.takes.push(statement);
-    }
-  }
-  return outcome;
-}
-
-/** A mark without an undo that the cluster has yet to hear of. It would take the difference for a colleague's formatting. */
-function beforeSetting(mark: Mark, { set, was }: Setting): Mark {
-  return was ? { ...mark, props: lookWith(mark.props, { set: was, was: set }) } : mark;
-}
 
 const paragraphOf = ({ ids, props, like }: Mark): SliceParagraph => ({ ids, props, like });
 

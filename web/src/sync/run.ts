@@ -1,9 +1,8 @@
 // A run of keys at one place acts on the text as its author knows it: without what others have just written there, and with what
 // they have just deleted. See journal/bugs/0.4/retyping.md.
 
-import { joinRanges, type Range, type Side, touches } from "./positions";
-import { deletedRange, type Unit } from "./typing";
 import type { Change } from "./change";
+import { joinRanges, type Range, type Side, touches } from "./positions";
 import {
   type Cell,
   cellsOf,
@@ -18,6 +17,7 @@ import {
   type Unread,
 } from "./stretch";
 import type { Origin } from "./trail";
+import { deletedRange, type Unit } from "./typing";
 
 /** What the person does to the view. */
 export interface Key {

@@ -2,12 +2,12 @@
 // of the newer text it was aimed at. Such a change is never applied. It is shown to the person, who decides.
 
 import type { StructureOperation } from "../api/structure";
-import { joinRanges, lastIndex, type Range } from "./positions";
 import type { Change } from "./change";
 import { type Excerpt, takeExcerpts } from "./excerpt";
+import { fold } from "./fold";
 import { Layer } from "./layer";
 import { isPlain, type Said, type Stage, visible } from "./pieces";
-import { fold } from "./request";
+import { joinRanges, lastIndex, type Range } from "./positions";
 import { rangePrefix, type Setting, type Statement, toProperties } from "./statement";
 
 /** A change that waits for the person, with the words that were around it. */

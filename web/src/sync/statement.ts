@@ -1,7 +1,7 @@
 // What the person has done to the structure. A statement stays on its characters, in the draft too, and is sent with the words.
 
-import type { SliceObject, StructureOperation, Values } from "../api/structure";
 import type { Cell, ParagraphFormat } from "../api/layout";
+import type { SliceObject, StructureOperation, Values } from "../api/structure";
 import type { Range } from "./positions";
 
 /** Some properties to set. An empty value removes one. With `was`, they are set only where they still have those values. */

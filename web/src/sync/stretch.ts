@@ -1,9 +1,9 @@
 // Some of the view, with the characters that have lately left it. So it holds two texts: what is shown, and what the person knows.
 
-import type { Range } from "./positions";
-import type { Sliced } from "./typing";
 import { type Change, growth } from "./change";
+import type { Range } from "./positions";
 import type { Origin } from "./trail";
+import type { Sliced } from "./typing";
 
 /** One UTF-16 unit that a change takes out of the view. It has no origin if it was never saved. */
 export interface Taken {

@@ -17,7 +17,6 @@ import {
   type Patch,
   type Snapshot,
 } from "../api/protocol";
-import { joinRanges, lastIndex, overlaps, type Range, takingIn, touches } from "./positions";
 import type { Aim } from "./aim";
 import type { Change } from "./change";
 import { Choice } from "./choice";
@@ -28,6 +27,7 @@ import { Layer } from "./layer";
 import { Meeting, supersedes, withWords } from "./meeting";
 import { type Collision, findOverlaps, type Overlap } from "./overlap";
 import { isPlain, isUntouched, type Piece, shared, sum, visible } from "./pieces";
+import { joinRanges, lastIndex, overlaps, type Range, takingIn, touches } from "./positions";
 import { contentOf } from "./request";
 import { lostTo, type SetAside, setAside, structureAside } from "./set-aside";
 import { blindManner, type Stated } from "./statement";

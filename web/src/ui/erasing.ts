@@ -1,7 +1,7 @@
 import { isFinal } from "../client";
-import type { Visit } from "./visit";
 import { h } from "./dom";
 import { goAndTell, smallDialog } from "./frame";
+import type { Visit } from "./visit";
 import { sentence } from "./words";
 
 /** Erases a document once the administrator has typed its name. */

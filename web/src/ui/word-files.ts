@@ -1,9 +1,9 @@
 // Word files in and out of the browser.
 
 import { type Client, isFinal, Uncertain } from "../client";
-import { displayName, mayEdit, type Visit } from "./visit";
 import { h } from "./dom";
 import { goAndTell, tell } from "./frame";
+import { displayName, mayEdit, type Visit } from "./visit";
 import { sentence, slug, toTitle } from "./words";
 
 const mostNamesakes = 20;

@@ -3,9 +3,9 @@ import { EditorState, TextSelection, type Transaction } from "prosemirror-state"
 import { CellSelection, cellAround, inSameTable, tableEditing } from "prosemirror-tables";
 import { ReplaceStep } from "prosemirror-transform";
 import { type DirectEditorProps, EditorView } from "prosemirror-view";
+import type { Range } from "../sync/positions";
 import type { Decorations } from "./decorations";
 import { Places } from "./places";
-import type { Range } from "../sync/positions";
 import { domParser, schema } from "./schema";
 import { gapHeight, gapView } from "./scroller";
 

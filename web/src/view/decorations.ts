@@ -1,8 +1,8 @@
 import type { Node } from "prosemirror-model";
 import { Decoration as Drawn, DecorationSet } from "prosemirror-view";
 import type { Change } from "../sync/change";
-import { Places } from "./places";
 import { movePosition, moveRange, type Range, type Side } from "../sync/positions";
+import { Places } from "./places";
 import { type Attributes, schema } from "./schema";
 
 /** Gives attributes (class, style, title, data-…) to a range of text. */

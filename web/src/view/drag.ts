@@ -1,6 +1,6 @@
 import type { Change } from "../sync/change";
-import type { Selection } from "./canvas";
 import { movePosition, type Range } from "../sync/positions";
+import type { Selection } from "./canvas";
 
 /**
  * Where a selection by the mouse began. When its document changes during a drag, ProseMirror looks for that place

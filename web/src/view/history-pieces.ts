@@ -1,6 +1,26 @@
 // The list in which undo keeps every character that a step inserted or deleted, and what others have done right beside those.
 
-import type { Action, Memory } from "./history";
+import type { Range } from "../sync/positions";
+
+export interface Noted<Note> extends Range {
+  note: Note;
+}
+
+/** What a step did besides changing characters, such as formatting. Its notes stay on the characters that they were put on. */
+export interface Action<Note = unknown> {
+  /** Sorted, and not overlapping. The last line counts as having an LF. */
+  notes: Noted<Note>[];
+  /** Is called once undo or redo has made its changes to the text, with where the notes are then. */
+  flip(undone: boolean, places: Noted<Note>[]): void;
+  /** Why it cannot be undone, or redone, just now. */
+  obstacle?(undone: boolean): string | undefined;
+}
+
+/** Stands for some characters that were hidden together. The layout keeps their slice under it. */
+export interface Memory {
+  /** Counts up in the order in which they were hidden. */
+  readonly order: number;
+}
 
 export interface Step {
   undone: boolean;

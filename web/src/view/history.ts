@@ -3,30 +3,10 @@
 
 import type { Change } from "../sync/change";
 import type { FlatText } from "../sync/flat-text";
-import { isOwn, type Piece, shown, type Step, stepsOf, walk } from "./history-pieces";
-import { obstacleTo, wordBreak } from "./obstacles";
 import type { Range } from "../sync/positions";
 import { reach } from "../sync/typing";
-
-export interface Noted<Note> extends Range {
-  note: Note;
-}
-
-/** What a step did besides changing characters, such as formatting. Its notes stay on the characters that they were put on. */
-export interface Action<Note = unknown> {
-  /** Sorted, and not overlapping. The last line counts as having an LF. */
-  notes: Noted<Note>[];
-  /** Is called once undo or redo has made its changes to the text, with where the notes are then. */
-  flip(undone: boolean, places: Noted<Note>[]): void;
-  /** Why it cannot be undone, or redone, just now. */
-  obstacle?(undone: boolean): string | undefined;
-}
-
-/** Stands for some characters that were hidden together. The layout keeps their slice under it. */
-export interface Memory {
-  /** Counts up in the order in which they were hidden. */
-  readonly order: number;
-}
+import { type Action, isOwn, type Memory, type Noted, type Piece, shown, type Step, stepsOf, walk } from "./history-pieces";
+import { obstacleTo, wordBreak } from "./obstacles";
 
 /** A change, with the names of what it hides and of what it shows again. */
 export interface Replacement extends Change {

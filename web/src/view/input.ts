@@ -5,12 +5,38 @@
 import { keydownHandler } from "prosemirror-keymap";
 import { goToNextCell } from "prosemirror-tables";
 import type { EditorProps, EditorView } from "prosemirror-view";
+import type { Change } from "../sync/change";
+import type { FlatText } from "../sync/flat-text";
+import type { Range, Side } from "../sync/positions";
+import { lineEndAt, type Unit } from "../sync/typing";
 import { tell } from "../ui/frame";
+import type { Intent, Layout } from "./layout";
 import { overlayAt } from "./overlay";
 import { Places } from "./places";
-import type { Range } from "../sync/positions";
-import type { Intent, TextView } from "./text-view";
-import { lineEndAt } from "../sync/typing";
+
+/** The part of the text's view that takes input. `TextView` says what each member does. */
+interface Input {
+  readonly text: FlatText;
+  readonly layout: Layout;
+  readonly selection: Range;
+  readonly selectedRanges: Range[];
+  readonly selectedWithEnd: Range[];
+  readonly intercept?: unknown;
+  pastesPlainly: boolean;
+  asDrawn?(range: Range): string | undefined;
+  chosenRanges(): Range[][];
+  erase(side: Side, unit: Unit): void;
+  finishComposition(): boolean;
+  focus(): void;
+  leaveToBrowser(change: Change): boolean;
+  readSelection(): void;
+  redo(): void;
+  refuses(): boolean;
+  replace(ranges: Range[], insert: string, kind: "type" | "delete"): boolean;
+  replaceSelection(insert: string, intent?: Intent): boolean;
+  select(anchor: number, head?: number): void;
+  undo(): void;
+}
 
 /** Key names, as ProseMirror writes them, and what each does. Returning false leaves the key to the next. */
 export type Keys = Record<string, () => unknown>;
@@ -22,9 +48,9 @@ export function keyHandler(keys: Keys): (view: EditorView, event: KeyboardEvent)
 /** From the last cell, Tab leaves the text. */
 export const tableKeys = keydownHandler({ Tab: goToNextCell(1), "Shift-Tab": goToNextCell(-1) });
 
-const breakLine = (view: TextView) => void view.replaceSelection(lineEndAt(view.text, view.selection.from));
+const breakLine = (view: Input) => void view.replaceSelection(lineEndAt(view.text, view.selection.from));
 
-export const standardKeys = (view: TextView): Keys => ({
+export const standardKeys = (view: Input): Keys => ({
   Enter: () => breakLine(view),
   "Shift-Enter": () => breakLine(view),
   Backspace: () => view.erase(-1, "character"),
@@ -43,7 +69,7 @@ export const standardKeys = (view: TextView): Keys => ({
 });
 
 /** The text that the browser says an input is aimed at, such as a misspelt word. */
-function target(view: TextView, drawn: EditorView, event: InputEvent): Range[] {
+function target(view: Input, drawn: EditorView, event: InputEvent): Range[] {
   const [range] = event.getTargetRanges();
   if (!range || view.selection.from < view.selection.to) return view.selectedRanges;
   const places = Places.of(drawn.state.doc);
@@ -51,7 +77,7 @@ function target(view: TextView, drawn: EditorView, event: InputEvent): Range[] {
   return [{ from, to: places.toFlat(drawn.posAtDOM(range.endContainer, range.endOffset)) }];
 }
 
-function beforeInput(view: TextView, drawn: EditorView, event: InputEvent): void {
+function beforeInput(view: Input, drawn: EditorView, event: InputEvent): void {
   const type = event.inputType;
   if (!event.cancelable || type.includes("Composition")) return;
   const hasRedrawn = view.finishComposition();
@@ -69,7 +95,7 @@ function beforeInput(view: TextView, drawn: EditorView, event: InputEvent): void
 }
 
 /** Puts the selection on a clipboard, and reports whether there was any. */
-function put(view: TextView, data: DataTransfer | null, cuts: boolean): boolean {
+function put(view: Input, data: DataTransfer | null, cuts: boolean): boolean {
   view.readSelection();
   if (cuts && view.refuses()) return false;
   // What a cut leaves in the text must not be pasted as well.
@@ -81,21 +107,21 @@ function put(view: TextView, data: DataTransfer | null, cuts: boolean): boolean 
   return true;
 }
 
-const cutSelection = (view: TextView) => view.replaceSelection("", { cut: true });
+const cutSelection = (view: Input) => view.replaceSelection("", { cut: true });
 
-function copy(view: TextView, event: ClipboardEvent): void {
+function copy(view: Input, event: ClipboardEvent): void {
   event.preventDefault();
   if (put(view, event.clipboardData, event.type === "cut") && event.type === "cut") cutSelection(view);
 }
 
-function paste(view: TextView, data: DataTransfer | null, intent: Intent = {}, isPlain = false): void {
+function paste(view: Input, data: DataTransfer | null, intent: Intent = {}, isPlain = false): void {
   if (!data || view.refuses() || (!isPlain && view.layout.paste?.(data, intent))) return;
   const text = data.getData("text/plain").replace(/\r?\n/g, lineEndAt(view.text, view.selection.from));
   if (text !== "") view.replaceSelection(text, intent);
 }
 
 /** The selection that is being dragged is moved, as one step of undo. With Ctrl or Alt it is copied. */
-function drop(view: TextView, drawn: EditorView, event: DragEvent, isSelection: boolean): void {
+function drop(view: Input, drawn: EditorView, event: DragEvent, isSelection: boolean): void {
   const at = drawn.posAtCoords({ left: event.clientX, top: event.clientY });
   if (!at || event.dataTransfer?.files.length) return;
   event.preventDefault();
@@ -115,7 +141,7 @@ function drop(view: TextView, drawn: EditorView, event: DragEvent, isSelection: 
 }
 
 /** Handlers that return true keep ProseMirror's own from running. */
-export function inputHandlers(view: TextView): EditorProps["handleDOMEvents"] {
+export function inputHandlers(view: Input): EditorProps["handleDOMEvents"] {
   const instead =
     <E>(handle: (event: E, drawn: EditorView) => void) =>
     (drawn: EditorView, event: E) => {

@@ -2,11 +2,11 @@
 
 import type { Aim } from "../sync/aim";
 import type { Change } from "../sync/change";
-import type { Arrivals } from "./arrivals";
 import type { FlatText } from "../sync/flat-text";
-import { keepingLines } from "./own-lines";
 import type { Range, Side } from "../sync/positions";
 import { deletedRange, type Unit } from "../sync/typing";
+import type { Arrivals } from "./arrivals";
+import { keepingLines } from "./own-lines";
 
 /** The view as a key finds it. */
 export interface Pressed {

@@ -2,8 +2,8 @@
 // wordings together, or put words into another clause or cell. This finds out beforehand, so that the step can be declined.
 
 import type { FlatText } from "../sync/flat-text";
-import { type Piece, shown, type Step, walk } from "./history-pieces";
 import { overlaps, type Range } from "../sync/positions";
+import { type Piece, shown, type Step, walk } from "./history-pieces";
 
 /** A space, or a character of a script that is written without spaces. */
 export const wordBreak = /[\s\p{scx=Han}\p{scx=Hiragana}\p{scx=Katakana}\p{scx=Thai}\p{scx=Lao}\p{scx=Khmer}\p{scx=Myanmar}]/u;

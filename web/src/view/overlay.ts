@@ -2,8 +2,8 @@
 // The cursor cannot enter them, so whatever is aimed at them would act on their neighbours. It is refused instead.
 
 import type { EditorView } from "prosemirror-view";
-import { Places } from "./places";
 import type { Range } from "../sync/positions";
+import { Places } from "./places";
 
 /** The attributes for the element that has such words. `why` is what the person is told. */
 export const overlay = (why: string) => ({ "data-overlay": why });

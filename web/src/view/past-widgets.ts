@@ -3,8 +3,8 @@
 
 import { TextSelection } from "prosemirror-state";
 import type { EditorView } from "prosemirror-view";
-import type { Keys } from "./input";
 import type { Side } from "../sync/positions";
+import type { Keys } from "./input";
 
 export function keysPastWidgets(viewOf: () => EditorView): Keys {
   const moves: [string, Side, typeof edgeOfLine][] = [

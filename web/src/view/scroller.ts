@@ -1,8 +1,8 @@
 import type { Node } from "prosemirror-model";
 import type { EditorView, NodeView } from "prosemirror-view";
+import { lastIndex, type Range } from "../sync/positions";
 import { h } from "../ui/dom";
 import { type Place, Places } from "./places";
-import { lastIndex, type Range } from "../sync/positions";
 
 /** A position that must stay where it is on the screen while the text around it changes. */
 export interface Anchor {

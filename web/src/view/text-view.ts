@@ -1,63 +1,28 @@
-import type { Node } from "prosemirror-model";
 import type { EditorState, Transaction } from "prosemirror-state";
 import type { EditorView } from "prosemirror-view";
-import type { SliceParagraph } from "../client";
-import { h } from "../ui/dom";
-import { tell } from "../ui/frame";
-import type { Clip } from "../sync/clip";
 import type { Aim } from "../sync/aim";
 import { type Change, growth, snap } from "../sync/change";
+import { FlatText } from "../sync/flat-text";
+import { joinRanges, movePosition, moveSelected, type Range, type Side, takingIn } from "../sync/positions";
+import { changeAt, deletedRange, type Unit, wholePoints } from "../sync/typing";
+import { h } from "../ui/dom";
+import { tell } from "../ui/frame";
 import { Arrivals } from "./arrivals";
 import { Canvas, flatRanges, type Selection, toFlatSelection } from "./canvas";
 import { type Decoration, Decorations, type Decorator } from "./decorations";
 import { Drag } from "./drag";
-import { FlatText, type Line } from "../sync/flat-text";
-import { type Action, History, type Move, type Travel } from "./history";
+import { History, type Move, type Travel } from "./history";
+import type { Action } from "./history-pieces";
 import { inputHandlers, keyHandler, type Keys, standardKeys, tableKeys } from "./input";
 import { Keyboard, type Outcome, type Pressed } from "./keyboard";
+import type { Intent, Layout } from "./layout";
 import { type OtherStep, OtherSteps } from "./other-steps";
 import { isBeforeOverlay, isDrawn, type Overlay, overlayAt, refusalAcross } from "./overlay";
 import { keysPastWidgets } from "./past-widgets";
 import { Places } from "./places";
-import { joinRanges, movePosition, moveSelected, type Range, type Side, takingIn } from "../sync/positions";
-import { type Attributes, contentEnd } from "./schema";
+import { contentEnd } from "./schema";
 import { type Alignment, Scroller } from "./scroller";
-import { changeAt, deletedRange, type Unit, wholePoints } from "../sync/typing";
 import { aroundCursor, TextWindow, toLines } from "./window";
-
-/** How the flat text looks, and what its structure allows. */
-export interface Layout {
-  /** The paragraphs and tables for some consecutive lines. */
-  blocks(lines: Line[], text: FlatText): Node[];
-  /** How a suggested paragraph looks above a position. If it states nothing, it is like the one there. */
-  suggestedParagraph?(above: number, stated?: SliceParagraph, label?: string): Attributes | undefined;
-  /** Widens a range to what has to be drawn together, such as a table's rows. */
-  widen?(range: Range): Range;
-  /** Leaves out of the person's changes what must not be deleted, such as the end of a cell. */
-  restrict?(changes: Change[]): Change[];
-  /** Gives nothing for a range that is far from the screen. */
-  charactersIn?(range: Range): Clip["characters"];
-  /** Is told of the person's move before the text has it. Its result is called once the session has it too. */
-  prepare?(move: Move, intent: Intent): () => void;
-  /** Adds to the plain text of the ranges that are being copied: for each of `selectedRanges`, its parts. */
-  copy?(data: DataTransfer, ranges: Range[][]): void;
-  /** Reports whether it has dealt with what is pasted. */
-  paste?(data: DataTransfer, intent: Intent): boolean;
-}
-
-/** What the person means by some changes, besides their words. */
-export interface Intent {
-  /** The objects at either end of the deleted words go with them. */
-  cut?: boolean;
-  /** The person has not looked at the words. So they go as a plain edit, which lists a note or a link and never removes it. */
-  isUnread?: boolean;
-  /** They change a table, so the ends of its cells may go. */
-  reshapes?: boolean;
-  /** What the changes that insert anything put there, in order. */
-  clips?: Clip[];
-  /** They are part of the latest step of undo. */
-  continues?: boolean;
-}
 
 /** Is told of changes, each to the result of the one before, once the text has them and before they are drawn. */
 export type Follower = (changes: readonly Change[], own: boolean) => void;

@@ -1,7 +1,7 @@
 // Two people change one sentence on a virtual clock, and the outcome is held to the law of journal/bugs/0.4/retyping.md.
 
-import type { Conflict } from "../../src/client";
 import type { ChangeEvent, Edit, Snapshot } from "../../src/api/protocol";
+import type { Conflict } from "../../src/client";
 import { reactionMs } from "../../src/sync/typing";
 import type { Random } from "../model";
 import { Typist } from "./typist";

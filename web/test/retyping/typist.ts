@@ -1,14 +1,14 @@
 // A person at a page, on a virtual clock. It has the page's own sync and rules for keys, and draws nothing.
 
+import type { ChangeEvent, Snapshot } from "../../src/api/protocol";
 import { Aim } from "../../src/sync/aim";
 import { type Change, growth } from "../../src/sync/change";
-import { Sync } from "../../src/sync/sync";
-import type { ChangeEvent, Snapshot } from "../../src/api/protocol";
-import { Arrivals } from "../../src/view/arrivals";
 import { FlatText } from "../../src/sync/flat-text";
-import { Keyboard } from "../../src/view/keyboard";
 import { moveSelected, type Range, type Side } from "../../src/sync/positions";
+import { Sync } from "../../src/sync/sync";
 import type { Unit } from "../../src/sync/typing";
+import { Arrivals } from "../../src/view/arrivals";
+import { Keyboard } from "../../src/view/keyboard";
 
 /** As in the page, others' changes wait this long behind a key that only deletes. */
 const deletionRunMs = 600;
