@@ -44,6 +44,7 @@ A type that holds itself, or has its own encoding, still needs a row in `schemas
 ## The names that programs use stay
 
 **TypeScript.** 38 interfaces are now the generated ones, or narrow them, such as a state to its union. That took out 242 lines. Lists in answers have lost a `| null` that no node sends.
+The compiler compared each with its type in 0.3.1, both ways. Reading is unaffected. Only making up one of six answers, as a stand-in does, can need `[]` or another field.
 Real enums in the description lost: a client that someone generates from it would then refuse a state that a later release adds.
 
 **Go.** Ten types are aliases, which took out 37 lines. For that the generated fields keep the server's order, since a literal without names depends on it. The MCP tools' schemas are the same, byte for byte.

@@ -30,7 +30,7 @@ func Files(openAPI []byte) (map[string][]byte, error) {
 	goTypes, err := api.golang(keysInOrder(openAPI))
 	return map[string][]byte{
 		"client/rest/types.go":                goTypes,
-		"web/src/api/rest.ts":              api.typescript(),
+		"web/src/api/rest.ts":                 api.typescript(),
 		"clients/python/src/quillmesh/api.py": api.python(),
 		"docs/reference.md":                   api.reference(),
 	}, err
