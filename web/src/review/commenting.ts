@@ -1,12 +1,13 @@
 import type { EditorContext } from "../editor/context";
-import { h } from "../pages/dom";
-import { tell } from "../pages/frame";
-import { moveRange, type Range } from "../view/positions";
+import { draftKey, RemarkForm } from "../editor/remark-form";
+import { moveRange, type Range } from "../sync/positions";
+import { h } from "../ui/dom";
+import { tell } from "../ui/frame";
+import { clip } from "../ui/words";
 import type { Note } from "./margin";
 import type { CommentMark } from "./marks";
 import type { Outbox, Outgoing } from "./outbox";
-import { byline, card, clip } from "./parts";
-import { draftKey, RemarkForm } from "./remark-form";
+import { byline, card } from "./parts";
 
 export const newCommentKey = "new comment";
 
