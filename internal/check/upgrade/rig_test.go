@@ -159,7 +159,7 @@ func (c caller) ask(request, body string, statuses []int, headers ...string) (a 
 func (c caller) isKnownFault(a answer) bool {
 	isKnown := c.released[c.node].Load() && strings.Contains(a.Body, "what was sent before it may still be under way")
 	if isKnown {
-		c.Logf("%s runs %s, and refused a wall", c.node, labtest.ReleasedName)
+		c.Logf("%v: %s runs %s, and refused a wall", c.step.Load(), c.node, labtest.ReleasedName)
 	}
 	return isKnown
 }

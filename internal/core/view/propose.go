@@ -283,7 +283,7 @@ func (m *Machine) request(sites mesh.SiteSet) *request {
 
 // plan makes a proposal for the given sites, if the rules allow one.
 func (m *Machine) plan(sites mesh.SiteSet) (*Proposal, error) {
-	if m.isOutvoted() {
+	if m.isOutvoted() || m.isOutvotedByPartner(sites) {
 		return nil, ErrDiverged
 	}
 	r := m.request(sites)

@@ -131,6 +131,16 @@ func (m *Machine) isOutvoted() bool {
 	return outvoted(&m.state, &first.state, &second.state)
 }
 
+// isOutvotedByPartner is isOutvoted for a view of two. One site's word is enough to hold that back, since no disk is
+// given up. The partner would end its own view by promising, and could never enter one that follows this disk's.
+func (m *Machine) isOutvotedByPartner(sites mesh.SiteSet) bool {
+	if sites.Len() != 2 {
+		return false
+	}
+	partner := &m.others[sites.Without(m.config.Site).First()].state
+	return outvoted(&m.state, partner, partner)
+}
+
 func (m *Machine) bothOthers() (first, second *otherSite) {
 	s := m.otherSites().First()
 	return &m.others[s], &m.others[mesh.Third(m.config.Site, s)]
