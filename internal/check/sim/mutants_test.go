@@ -160,6 +160,7 @@ var mutants = []mutant{
 	one("seal-outranks-a-later-view", "core/view/state.go", " || s.Installed.Less(other.Installed)", ""),
 	one("seal-forgets-a-view-on-one-timeline", "core/view/promises.go", " || p.mayForgetAView()", ""),
 	one("given-up-disk-pairs", "core/view/propose.go", " || m.isOutvotedByPartner(sites)", ""),
+	one("fast-clock-outranks", "core/view/proposal.go", "case r.hasBranched():", "case false:"),
 	one("no-successor", "core/view/handoff.go", "failed || m.state.Installed.IsZero()", "true"),
 	one("two-successors", "core/replica/handoff.go", "*p = Predecessor{handoff: view.Handoff{Votes: h.Votes}}", ""),
 	all("successor-without-tail",

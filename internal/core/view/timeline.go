@@ -30,6 +30,22 @@ func (p *Promises) mayForgetAView() bool {
 	return may
 }
 
+// hasBranched reports whether the newest view outranks an active replica's only by a fast clock, on one timeline.
+// A view learns the voters of all those before it, so one that lacks the active replica's does not descend from its view.
+// That is left when a view was forgotten where mayForgetAView does not hold, and to go on from it would lose edits.
+// Only an active replica can tell: any other may have its voters from a view change that failed, or from its partner.
+func (r *request) hasBranched() bool {
+	newest := r.newest()
+	for s := range r.members.All() {
+		other := &r.states[s]
+		isOutranked := other.Timeline == newest.Timeline && other.Installed.Less(newest.DiskInstalled)
+		if other.active() && isOutranked && newest.Voters.Since.Less(other.Voters.Since) {
+			return true
+		}
+	}
+	return false
+}
+
 // Fork is where a view's history left an earlier timeline.
 type Fork struct {
 	From Timeline
