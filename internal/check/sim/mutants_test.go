@@ -161,6 +161,7 @@ var mutants = []mutant{
 	one("seal-forgets-a-view-on-one-timeline", "core/view/promises.go", " || p.mayForgetAView()", ""),
 	one("given-up-disk-pairs", "core/view/propose.go", " || m.isOutvotedByPartner(sites)", ""),
 	one("fast-clock-outranks", "core/view/proposal.go", "case r.hasBranched():", "case false:"),
+	one("given-up-disk-asks-for-ever", "core/replica/checkpoint.go", "if r.view.Abandons(next) {", "if false {"),
 	one("no-successor", "core/view/handoff.go", "failed || m.state.Installed.IsZero()", "true"),
 	one("two-successors", "core/replica/handoff.go", "*p = Predecessor{handoff: view.Handoff{Votes: h.Votes}}", ""),
 	all("successor-without-tail",

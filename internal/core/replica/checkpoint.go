@@ -66,7 +66,15 @@ func (r *Replica) installSnapshot() {
 		return
 	}
 	own := r.view.Current().Ballot
-	mayEnter := func(next *view.View) bool { return !r.isForeign(next) && r.mayAdopt(next) }
+	mayEnter := func(next *view.View) bool {
+		if r.isForeign(next) {
+			return false
+		}
+		if r.view.Abandons(next) {
+			r.view.HeardOf(next) // A replica that only asks for snapshots may learn of that view in no other way.
+		}
+		return r.mayAdopt(next)
+	}
 	quiet := len(r.unsynced) == 0 && r.logs.Written() == r.logs.Held()
 	in := r.snapshots.Advance(checkpoint.Situation{View: own, MayEnter: mayEnter, Quiet: quiet})
 	if in != nil {
