@@ -1,0 +1,53 @@
+# A disk from a forgotten history comes back
+
+Status: fixed.
+
+An independent check of [left-seal-1](left-seal-1.md) drew its steps at random in the simulator. The first two stay: A moves to a second machine beside a retired C, and goes back as B loses its disk.
+Then come three to eight rounds of cuts, crashes, reboots and moves between the two machines, with each clock right, an hour fast or an hour slow. The project's own runs do not get there, since they allow one bad disk at a time.
+
+With true or slow clocks nothing failed. With the second machine an hour fast, three things did. A fourth came from fresh seeds of the usual runs.
+
+## 1. A pair formed from the disk that was given up
+
+C is retired again. A returns on the second machine, and proposes a view to B before B has heard it. B promises, which ends its view, and can never enter the new one. All three then waited, also after the heal. That was 2 of 400 runs, and no client got a wrong answer.
+
+`outvoted` needs both other sites, since it leads to a disk being set aside. To hold back a proposal one is enough, so the proposer now asks the same of its partner alone: `isOutvotedByPartner`. It then showed in none of 1,200 runs.
+
+## 2. Acknowledged edits were lost where no timeline had begun
+
+The return to the first machine begins no timeline if a site runs 0.3, or if A's first process was only paused. The second machine then resumes with the highest ballot, and forms a view with C, which alone has the edits since B was retired.
+B follows that view, C stops as abandoned, and its node sets its disk aside. In 1 of 300 runs with the timeline turned off, a read then lacked two acknowledged edits. With a paused process we saw the view form, but not the wrong read.
+
+A view learns the voters of all those before it. So one that has the higher ballot and the older voters does not descend from the other, and `hasBranched` refuses to plan a view with both.
+The model has no fast clocks beside two bad disks, so it cannot show the bug. We gave it the rule to see whether that ever refuses a sound view:
+
+| whose voters count | in the model |
+| --- | --- |
+| any disk's, if they are no later than its view | Stuck at walk 7,710. A promise passes on the voters of a view change that failed. |
+| a disk's that has promised nothing since its view | Stuck at walk 11,216. A learner takes its partner's. |
+| **an active replica's** | Never refused, in 200,000 walks of each of six kinds, and 1.6 million states after the return. |
+
+That copy of the rule is not kept in the model, where it would never act.
+
+**Left.** By reading, the loss is still possible if no site that knows the true view is active when the second machine returns. No run showed it.
+
+## 3. Waits
+
+The second machine stops only once B and C are both active, and they may need it for that. This is `fast-disk-1`: 23 of 1,200 runs. It is about a quarter of those with a fast clock where no timeline began, and a third where a process may live on.
+We did not let it stop sooner. Two sites that are not active may be a zombie and an old disk, and to wait is then right.
+
+## 4. "Abandoned" with no override
+
+[The format's check](../../decisions/format-13.md) met this in 2 of 2,500 runs. In both, a site began a timeline on another disk than its last, and that last disk then came back.
+It held one entry of its own site's that no other site had got, so that was never acknowledged. But a disk does not record its last commits, and the other two may have been on old copies, so it stops by design.
+Both runs pass the whole audit once the disk is set aside, as a node does. On real processes the node did so and became ready, with every acknowledged edit. The false warning is `set-aside-1`. The simulator's random runs still fail on it, and we left them that strict.
+
+Seed 341100361, which fails at 624dc21e too, was the same disk behind trimmed logs. It fetched no entries, so nobody sent it the later view. It refused 160 snapshots in 30 s, and never stopped or became ready. It now takes note of a snapshot's view as it refuses that.
+
+## Wrong guesses
+
+Our first stand-in for the node wiped every disk that stopped as abandoned, and so lost edits in three more runs. A real node waits until the other two share a timeline.
+
+## Tests
+
+The scenarios `timeline-given-up-beside-one-site`, `fast-clock-outranks-a-running-site` and `timeline-given-up-behind-a-snapshot` each fail without their fix, and have a mutant. `timeline-begun-without-a-disk` shows that part 4 loses nothing.
