@@ -27,7 +27,7 @@ The model has no fast clocks beside two bad disks, so it cannot show the bug. We
 | a disk's that has promised nothing since its view | Stuck at walk 11,216. A learner takes its partner's. |
 | **an active replica's** | Never refused, in 200,000 walks of each of six kinds, and 1.6 million states after the return. |
 
-That copy of the rule is not kept in the model, where it would never act.
+That copy of the rule is not kept in the model, where it would never act. Nor did the rule act in some 900 fresh runs of the simulator.
 
 **Left.** By reading, the loss is still possible if no site that knows the true view is active when the second machine returns. No run showed it.
 
@@ -40,7 +40,7 @@ We did not let it stop sooner. Two sites that are not active may be a zombie and
 
 [The format's check](../../decisions/format-13.md) met this in 2 of 2,500 runs. In both, a site began a timeline on another disk than its last, and that last disk then came back.
 It held one entry of its own site's that no other site had got, so that was never acknowledged. But a disk does not record its last commits, and the other two may have been on old copies, so it stops by design.
-Both runs pass the whole audit once the disk is set aside, as a node does. On real processes the node did so and became ready, with every acknowledged edit. The false warning is `set-aside-1`. The simulator's random runs still fail on it, and we left them that strict.
+Both runs pass the whole audit once the disk is set aside, as a node does. On real processes the node did so and became ready, with every acknowledged edit. Seed 52000066 is a third such run, and passes the audit too. The false warning is `set-aside-1`. The simulator's random runs still fail on it, and we left them that strict.
 
 Seed 341100361, which fails at 624dc21e too, was the same disk behind trimmed logs. It fetched no entries, so nobody sent it the later view. It refused 160 snapshots in 30 s, and never stopped or became ready. It now takes note of a snapshot's view as it refuses that.
 
