@@ -15,7 +15,7 @@ An independent check, in Chromium against three real nodes, on a crowded machine
 | On the busy contract it still lost 3 of 130. | A button's centre was at 636.6 px, the click counted as 636, and the guarded place ended at 636.25. One of the three was traced. | Fixed. With both fixes, it lost 0 of 100 on the quiet document, and none in 90 steps on the busy one. |
 | **Record and download** looked ready while it waited for the tick box. | No style for a disabled button. | Fixed. |
 | Four clicks on **Replace**, 380 ms apart, replaced two matches. | They count as one long double click. | Open: quick-replace-1. |
-| An open list keeps its titles after a revocation. | It asks nothing more. | Open: list-after-revocation-1. |
+| An open list keeps its titles after a revocation. | It asks nothing more. | [Fixed](../bugs/0.4/list-after-revocation-1.md). |
 
 We thought of dropping a press only where the button had been dim. That would let through a press at the edge of a card that has slid halfway, so we looked for the cause instead.
 A guess that a space typed just after a dialog would be dropped was wrong.

@@ -86,6 +86,22 @@ test("with security on", async (t) => {
     assert.deepEqual(ada.troubles, []);
   });
 
+  await t.test("an open list loses a title that is walled off, and all of them after a revocation", async () => {
+    await create("listed");
+    await create("listed-too");
+    const ida = await enter(issue("ida", "editor"), "/");
+    await ida.page.waitForSelector("a[href='/d/listed']");
+    await ways.wall("listed", "ida");
+    await ida.page.waitForSelector("a[href='/d/listed']", { state: "detached", timeout: 20_000 });
+    revoke("ida");
+    await ida.page.waitForSelector("text=Your credential is no longer accepted", { timeout: 20_000 });
+    await holdsNothing(ida);
+    await eventually(async () => {
+      await signIn(ida, issue("ida", "editor"));
+      await ida.page.waitForSelector("a[href='/d/listed-too']", { timeout: 3000 });
+    });
+  });
+
   await t.test("signing out clears her other tabs", async () => {
     await create("left");
     const credential = issue("eve", "editor");

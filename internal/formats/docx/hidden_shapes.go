@@ -32,12 +32,35 @@ func isHiddenShape(n *ooxml.Node) bool {
 	return hidesItself(n)
 }
 
-// emptiedBox is given a text box's content, which must have a paragraph.
-func emptiedBox(content *ooxml.Node) string {
-	return listedTag(content) + "<" + content.Prefix() + "p/>" + content.Close()
+// shapeContents hold a shape's picture, its WordArt or its link. A shape is valid without them.
+var shapeContents = setOf("blip imagedata fill stroke textpath hlinkClick hlinkHover")
+
+// blankPicture stands for a chart or a diagram, whose frame may not be empty.
+const blankPicture = ` uri="http://schemas.openxmlformats.org/drawingml/2006/picture">` +
+	`<pic:pic xmlns:pic="http://schemas.openxmlformats.org/drawingml/2006/picture">` +
+	`<pic:nvPicPr><pic:cNvPr id="0" name=""/><pic:cNvPicPr/></pic:nvPicPr><pic:blipFill/><pic:spPr/></pic:pic>`
+
+// isShapeContent reports whether a start tag within a shape begins what that would show.
+func isShapeContent(n *ooxml.Node) bool {
+	if n.Local() == "graphicData" {
+		return !n.IsEmpty() && (strings.Contains(n.Attr("uri"), "/chart") || strings.HasSuffix(n.Attr("uri"), "/diagram"))
+	}
+	return shapeContents[n.Local()] || n.Local() == "txbxContent" && !n.IsEmpty()
 }
 
-func withoutWordsOfHiddenShapes(whole *ooxml.Node) string {
+// emptied gives what goes out for some content of a hidden shape. A part that only this named then stays behind too.
+func emptied(content *ooxml.Node) string {
+	switch content.Local() {
+	case "txbxContent":
+		return listedTag(content) + "<" + content.Prefix() + "p/>" + content.Close()
+	case "graphicData":
+		tag := content.TagWith(func(local, value string) (string, bool) { return value, local != "uri" })
+		return strings.TrimSuffix(tag, ">") + blankPicture + content.Close()
+	}
+	return ""
+}
+
+func withHiddenShapesEmptied(whole *ooxml.Node) string {
 	isHidden := map[*ooxml.Node]bool{}
 	whole.Walk(func(n *ooxml.Node) bool {
 		if isHidden[n] || isHiddenShape(n) {
@@ -48,9 +71,9 @@ func withoutWordsOfHiddenShapes(whole *ooxml.Node) string {
 		return true
 	})
 	return replacing(whole, func(n *ooxml.Node) (string, bool) {
-		if !isHidden[n] || n.Local() != "txbxContent" || n.IsEmpty() {
+		if !isHidden[n] || !isShapeContent(n) {
 			return "", false
 		}
-		return emptiedBox(n), true
+		return emptied(n), true
 	})
 }

@@ -1,6 +1,8 @@
 package docx
 
 import (
+	"maps"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -57,6 +59,61 @@ func TestAHiddenShapeIsNotPrintedAndItsWordsDoNotGoOut(t *testing.T) {
 			if body := partsOf(n, sent)["word/document.xml"]; strings.Contains(body, "SECRET") || !strings.Contains(body, "Shown") {
 				t.Errorf("%s: the turn has %s", name, body)
 			}
+			if counts := n.receive(sent); counts != (ReplyCounts{}) || len(n.at(0).Suggestions) > 0 {
+				t.Errorf("%s: an unchanged answer brings %+v", name, counts)
+			}
+		}
+	}
+}
+
+func TestAHiddenPictureLeavesNothingOfItselfInWhatGoesOut(t *testing.T) {
+	const namespaces = `xmlns:wp="wp:" xmlns:a="a:" xmlns:pic="pic:" xmlns:c="c:"`
+	drawing := func(attribute, kind, content string) string {
+		return `<w:drawing><wp:anchor ` + namespaces + `><wp:docPr id="1" name="" ` + attribute + `/><a:graphic>` +
+			`<a:graphicData uri="http://schemas.openxmlformats.org/drawingml/2006/` + kind + `">` + content +
+			`</a:graphicData></a:graphic></wp:anchor></w:drawing>`
+	}
+	picture := func(attribute, id string) string {
+		return `<pic:pic><pic:nvPicPr><pic:cNvPr id="2" name="" ` + attribute + `/></pic:nvPicPr>` +
+			`<pic:blipFill><a:blip r:embed="` + id + `"/></pic:blipFill></pic:pic>`
+	}
+	old := func(content string) string {
+		return `<w:pict><v:shape style="visibility:hidden">` + content + `</v:shape></w:pict>`
+	}
+	for name, hidden := range map[string]string{
+		"DrawingML":      drawing(`hidden="1"`, "picture", picture("", "HIDDEN")),
+		"one of a group": drawing("", "group", picture(`hidden="1"`, "HIDDEN")+picture("", "SHOWN")),
+		"a chart":        drawing(`hidden="1"`, "chart", `<c:chart r:id="HIDDEN"/>`),
+		"VML":            old(`<v:imagedata r:id="HIDDEN"/>`),
+		"a filling":      old(`<v:fill r:id="HIDDEN"/>`),
+		"WordArt":        old(`<v:textpath string="SECRET"/>`),
+	} {
+		f := &markedFile{parts: map[string]string{}}
+		ids := strings.NewReplacer(
+			"HIDDEN", f.relate("image", "a.png", "SECRET"), "SHOWN", f.relate("image", "b.png", "PIXELS"))
+		if name != "one of a group" {
+			hidden += "</w:r><w:r>" + drawing("", "picture", picture("", "SHOWN"))
+		}
+		o := open(t, f.assembled(t, para(plain("Pay"), "<w:r>"+ids.Replace(hidden)+"</w:r>")))
+		check := func(what string, file []byte, fault string) {
+			all := strings.Join(slices.Collect(maps.Values(partsOf(t, file))), "")
+			if leaks, shows := strings.Contains(all, "SECRET"), strings.Contains(all, "PIXELS"); leaks || !shows {
+				t.Errorf("%s: %s has what is hidden: %v, and what is shown: %v", name, what, leaks, shows)
+			}
+			if fault != "" {
+				t.Errorf("%s: %s is refused: %s", name, what, fault)
+			}
+		}
+		clean := o.export(true)
+		fault, err := CheckExport(t.Context(), clean, o.at(0).Sheet, unlimited)
+		o.want("the check's error", err, nil)
+		check("the clean export", clean, fault)
+		o.wantInExport(false, map[string]bool{"SECRET": true})
+
+		n := &talks{opened: o, importIsOurs: true}
+		for range 2 {
+			sent := n.send()
+			check("the turn", sent, n.faultOfTurn(sent))
 			if counts := n.receive(sent); counts != (ReplyCounts{}) || len(n.at(0).Suggestions) > 0 {
 				t.Errorf("%s: an unchanged answer brings %+v", name, counts)
 			}

@@ -428,8 +428,8 @@ func (s *sieve) copy(n *ooxml.Node) {
 		if text := s.in.Next().Raw; text[0] != '<' || strings.HasPrefix(text, "<![CDATA[") {
 			s.write(text)
 		}
-	case n.Local() == "txbxContent" && s.inHiddenShape && !n.IsEmpty():
-		s.write(emptiedBox(s.in.Next()))
+	case s.inHiddenShape && isShapeContent(n):
+		s.write(emptied(s.in.Next()))
 	case n.Local() == "txbxContent":
 		s.write(listedTag(s.in.Enter()))
 		s.blocks()
@@ -446,12 +446,12 @@ func (s *sieve) copy(n *ooxml.Node) {
 		s.in.Next()
 	default:
 		s.name(n)
-		afterwards := s.inHiddenShape || hidesHolder(n)
+		afterwards, speaksForHolder := s.inHiddenShape || hidesHolder(n), n.Local() == "nvPicPr"
 		s.inHiddenShape = afterwards || hidesItself(n)
 		s.write(undescribedTag(s.in.Enter()))
 		s.copyRest()
 		s.write(s.in.Leave())
-		s.inHiddenShape = afterwards
+		s.inHiddenShape = afterwards || speaksForHolder && s.inHiddenShape
 	}
 }
 

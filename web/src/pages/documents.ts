@@ -1,6 +1,7 @@
 import { isFinal, type Listed } from "../client";
 import { draftedDocuments } from "../editor/drafts";
-import { displayName, mayEdit, signOut, type Visit } from "./connect";
+import { displayName, mayEdit, signIn, signOut, type Visit, whoAmI } from "./connect";
+import { drawCurtain } from "./curtain";
 import { h } from "./dom";
 import { goTo, showPage } from "./frame";
 import { staleNote } from "./stale";
@@ -11,6 +12,8 @@ const rowsAtOnce = 200;
 /** The API lists by name, so all must be fetched to sort them otherwise. Beyond so many, the person has to search. */
 const mostFetched = 10_000;
 const afterKeyMs = 200;
+/** An open list asks this often whether its reader is still let in. A long one is read again less often, by this much for each thousand. */
+const recheckMs = 5000;
 
 const titleOf = (doc: Listed) => doc.title ?? doc.name;
 const orders: Record<string, (a: Listed, b: Listed) => number> = {
@@ -28,16 +31,22 @@ export async function showDocuments(visit: Visit): Promise<void> {
   const note = h("p", { class: "lede", role: "status" });
   const stale = staleNote();
   let docs: Listed[] = [];
+  let searched = ""; // what `docs` were found by
+
+  /** It gives nothing if the person has changed the search meanwhile. */
+  async function find(words: string, onStale?: () => void): Promise<Listed[] | undefined> {
+    const found: Listed[] = [];
+    for await (const doc of client.documents(words || undefined, onStale)) {
+      if (words !== search.value || found.push(doc) === mostFetched) break;
+    }
+    return words === search.value ? found : undefined;
+  }
 
   async function load(): Promise<void> {
     const words = search.value;
-    const found: Listed[] = [];
-    for await (const doc of client.documents(words || undefined, stale.renew())) {
-      if (words !== search.value) return;
-      if (found.push(doc) === mostFetched) break;
-    }
-    if (words !== search.value) return;
-    docs = found;
+    const found = await find(words, stale.renew());
+    if (!found) return;
+    [docs, searched] = [found, words];
     note.textContent = found.length === mostFetched ? `These are the first ${number(mostFetched)} by name. Search for the others.` : "";
     draw();
   }
@@ -49,6 +58,32 @@ export async function showDocuments(visit: Visit): Promise<void> {
     more.hidden = docs.length <= rows;
     if (docs.length === 0)
       list.append(h("li", { class: "empty" }, search.value ? "No title has those words." : "There are no documents yet."));
+  }
+
+  /** It adds no row and keeps the order, so that nothing moves under the pointer without need. */
+  async function dropBarred(): Promise<void> {
+    const had = docs;
+    const found = await find(searched);
+    if (!found || docs !== had) return;
+    const names = new Set(found.map((doc) => doc.name));
+    docs = had.filter((doc) => names.has(doc.name));
+    if (docs.length < had.length) draw(Math.max(rowsAtOnce, list.childElementCount));
+  }
+
+  /** A page shows no more than its person may now read. */
+  async function followRights(): Promise<void> {
+    for (let round = 1; ; round++) {
+      await new Promise((resolve) => setTimeout(resolve, recheckMs));
+      try {
+        await whoAmI(client);
+        if (round % Math.ceil(docs.length / 1000) === 0) await dropBarred();
+      } catch (error) {
+        if (!isFinal(error) || error.status !== 401) continue;
+        drawCurtain("Sign in · Quillmesh");
+        await signIn(client, me);
+        return location.reload();
+      }
+    }
   }
 
   let timer: ReturnType<typeof setTimeout> | undefined;
@@ -71,6 +106,7 @@ export async function showDocuments(visit: Visit): Promise<void> {
   showPage("Documents · Quillmesh", h("div", { class: "narrow" }, h("h1", {}, "Documents"), ...content));
   addEventListener("pageshow", (event) => event.persisted && location.reload()); // Create would still be at work.
   await load();
+  if (me.secure) void followRights();
 }
 
 function row(doc: Listed, unsaved: boolean): HTMLElement {
