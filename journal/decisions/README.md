@@ -45,6 +45,7 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 - [Tracked changes in notes and headers](changes-in-notes.md): a part keeps all its words, and an acceptance sets one register.
 - [Reverts on sheets](reverts-on-sheets.md): following an author's edits through the index, and knowing what has been taken back already.
 - [One rule for plain rewrites](plain-rule.md): how a flat edit keeps notes and looks, how often it is wrong, and whether it says so.
+- [Formatting that races with a rewrite](raced-formatting.md): every replica notes the race, and any site can list what it cost.
 - [Looks and registers](looks-and-registers.md): runs in the leaves, one stack of writes for paints and registers, and a paint that reaches without keeping its ends.
 - [Conflicts that last](conflicts.md): a symmetric rule for patches that meet, brackets that fold, what that costs, and what made it cheaper.
   **Partly replaced:** its claims, by [marks](conflict-marks.md).
@@ -185,6 +186,8 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 - [How long the tests take](test-time.md): the race detector only where goroutines meet, and a flake that was a sign-in which never closed.
   **Partly replaced:** its stages, by [one queue](test-queue.md).
 - [One queue for the tests](test-queue.md): longest first, with quiet cores only for the tests that judge time, and a verdict wanted from every test.
+- [Twins of the timed tests](twins.md): each test that judges real time has one on virtual time or counted work, or a reason.
+- [The page's imports](web-imports.md): they run one way, and a test keeps them so.
 - [A guard for speed](speed-guard.md): counts of allocations and of statements for each edit, in place of a clock.
 - [Generated files](generated-clients.md): what is derived and written once on merging, and one generator for three clients.
 - [Speed work that is held back](held-back.md): admission, the index of titles and a shorter tail wait for the last wrong answers.

@@ -48,3 +48,11 @@ Each is a record of one build. The fixes that it led to stand, but its figures a
 - [The second security review](security-review-2.md): sign-on, the gateway, Word files and reviewing, and requests of a hundred bytes that took gigabytes.
 
 - [The tail, stage by stage](stages-of-the-tail.md): where an edit waits at Peak, on the build of [the work that was held back](../decisions/held-back.md).
+
+## The fixes of 0.4
+
+- [The core and format 13](check-of-record.md): a record under faults, and disks from a forgotten history.
+- [Restores and drills](check-of-drills.md): a search over mixes of disks, and a leak that a fix had caused.
+- [Downloads, model calls and rights](check-of-outside.md): cuts behind a proxy, and two undercharges that a fix had caused.
+- [Word files](check-of-counsel.md): deals on real files, and accepted notes that went out empty.
+- [The page](check-of-the-screens.md): presses, printouts and being shut out.

@@ -13,7 +13,7 @@ A server that quotes the request in its refusal seems to refuse both additions. 
 `prompt_cache_retention` is still passed on. We take a cache of the model's state for something other than a stored call.
 
 ## An error in a stream
-An error after 200 was free only if it was among nine codes ([clients-1](../0.3/clients-1.md)). `invalid_prompt` cost 64,099 tokens, and nothing as a 400. Each new code would have done the same.
+An error after 200 was free only if it was among nine codes ([clients-1](../0.3.1/clients-1.md)). `invalid_prompt` cost 64,099 tokens, and nothing as a 400. Each new code would have done the same.
 
 The law is now that, before any output, an error costs what it would with its status. So the list is turned round, and names what is *not* free: errors that follow a model's work, and those that stand for 408, 502 or 504.
 The provider that reports a bad tool call as `invalid_request_error` was the reason for the old list. Its code is now named, and is charged with a status too.
