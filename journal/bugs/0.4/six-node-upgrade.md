@@ -1,6 +1,6 @@
 # An upgrade of six nodes that did not settle, with ledgers that differed
 
-Status: open. The wait is real, on starved cores. Ledgers that differ were not seen.
+Status: open. The wait is real, on starved cores. No lost edit, and no ledgers that differ, were seen.
 
 ## The lead
 [Seen once](../0.3.1/README.md) on very crowded cores, and not explained. No script or log was kept.
@@ -46,10 +46,17 @@ It does not seem to. That build also prints whenever one of [the two new rules](
 
 The rules did not matter on the kept disks either. In both kept runs the first such warning came while some nodes still ran 0.3.1.
 
+## The copies that are set aside
+They are a precaution. When a shard moves, its old copy is erased once two sites have full copies from a later view.
+If those are on another timeline, the reconciler's `discard` sets the copy aside instead, without looking at what it holds.
+Starvation begins many timelines, since two sites often start a shard afresh together. No replica in these runs stopped as abandoned.
+
+[An independent check](../../measurements/check-of-copies-set-aside.md) found all of 31,584 acknowledged edits and their charges, and no committed entry that only such a copy had.
+Three of its six clusters stayed stuck until an override, one of them on 0.3.1 alone. So 0.4 did not bring the wait.
+
 ## What is not known
 - Why the shards were not given back to the nodes that had their data.
-- Whether the rules matter at the very worst starvation. None of these twelve runs stayed stuck, so neither release was seen to.
-- Whether the copies that were set aside held acknowledged edits. No override was given, and these runs did not audit the texts.
+- Whether the two new rules make the wait more or less likely.
 
 ## Wrong guess
 We first took the pool's check itself for stuck, and built a program that logs the reports that it waits for. Three runs of that all settled. The kept disks gave the cause.
