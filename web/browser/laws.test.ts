@@ -52,10 +52,13 @@ async function createContract(doc: string, isNumbered = false): Promise<void> {
   if (isNumbered) await client.edit(doc, { base: version, patches: [], operations: [numbering] });
 }
 
+/** A note is known by its first words. The later ones may have a reference, which changes as notes and clauses are moved. */
+const openingOf = (note?: string) => note && note.slice(0, 30);
+
 class Lawyer {
   readonly story: string[] = [];
   /** The notes in the paragraphs that she has had selected, or deleted from a table. */
-  readonly chosen = new Set<string>();
+  readonly chosen = new Set<string | undefined>();
 
   constructor(
     private person: Person,
@@ -138,7 +141,7 @@ class Lawyer {
     const before = await notes();
     await this.press("Backspace");
     const after = await notes();
-    if (await page.locator(".notice >> text=was removed").count()) this.chosen.add(before.find((note, i) => note !== after[i])!);
+    if (await page.locator(".notice >> text=was removed").count()) this.chosen.add(openingOf(before.find((note, i) => note !== after[i])));
   }
 
   private async insert(name: string, words: string, key: string): Promise<void> {
@@ -190,7 +193,7 @@ class Lawyer {
       },
       around,
     );
-    for (const note of notes) this.chosen.add(note);
+    for (const note of notes) this.chosen.add(openingOf(note));
   }
 
   private async changeTable(): Promise<void> {
@@ -250,12 +253,14 @@ describe("random work", () => {
       const same = ada.assertSame.bind(ada);
 
       const [start, { version: first }] = [await sheetOf(doc), await client.read(doc)];
+      const openings = start.notes.flatMap(({ text }) => openingOf(text) || []);
+      same([...new Set(openings)], openings, "two notes begin alike");
       for (let n = 0; n < actsPerSeed; n++) await ada.act();
       await ada.saved();
       const end = await sheetOf(doc);
       const isKept = ({ id }: { id: string }) => JSON.stringify(end.objects ?? []).includes(`"id":"${id}"`);
       same(
-        start.notes.filter((note) => !isKept(note) && !ada.chosen.has(note.text!)),
+        start.notes.filter((note) => !isKept(note) && !ada.chosen.has(openingOf(note.text))),
         [],
         "an object has vanished",
       );
@@ -334,7 +339,9 @@ describe("random work", () => {
       if (!hasDeclined) ada.assertSame(end.text.replace(hisLetters, ""), start.text, "undo");
       const ids = [...Object.keys(end.kinds ?? {}), ...end.listed.map((item) => item.split(" ")[0])];
       // A step that stays may have deleted the objects that she chose.
-      const wanted = hasDeclined ? start.notes.filter(({ text }) => !ada.chosen.has(text!)).map(({ id }) => id) : Object.keys(start.kinds!);
+      const wanted = hasDeclined
+        ? start.notes.filter(({ text }) => !ada.chosen.has(openingOf(text))).map(({ id }) => id)
+        : Object.keys(start.kinds!);
       ada.assertSame(
         wanted.filter((id) => !ids.includes(id)),
         [],

@@ -49,6 +49,16 @@ test("the same when keys come at uneven times", async () => {
   }
 });
 
+test("the same for two slow typists, whose pauses are no time to look while the words go on changing", async () => {
+  const random = new Random(5);
+  for (const keyMs of [1100, 1200, 1400]) {
+    for (const way of ["Backspace", "Delete"] as const) {
+      const race = raceOf(0, [way, way], 500, 80, [[keyMs], [keyMs]]);
+      await checkRace(race, sitesFor(race, random));
+    }
+  }
+});
+
 const sentence = "Pay in 30 days of it.";
 const entrant = (way: WayName, at: number, old: string, words: string, startMs: number): Entrant => {
   return { way, at, old, words, startMs, keyMs: [120] };

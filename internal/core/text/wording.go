@@ -38,7 +38,9 @@ type line struct {
 
 // describe gives a conflict the wordings of its latest sides, in the order of their rivals that are listed.
 func (lines script) describe(c *Conflict, listed, all []rival) {
-	sides := lines.sides(typistsOf(all))
+	typists := typistsOf(all)
+	sides := lines.sides(typists)
+	c.Cut = c.Cut || typists.mayLackWords(lines)
 	if whole, disturbed, ok := lines.mended(all); ok {
 		lines, c.Original = whole, whole.original(all)
 		c.Cut = c.Cut || slices.ContainsFunc(sides, func(s side) bool { return slices.ContainsFunc(disturbed, s.mayHaveSeenBystanderOf) })

@@ -10,9 +10,9 @@ import (
 // and there may be none that has those and lacks the other's. So the bases cannot say that these edits are one side,
 // and their IDs do.
 
-// typistMark comes before the part of an ID that names a typist, as in "ada/keys/7f3k/9d2x:12". A page that takes up
-// the draft of an earlier one changes only the last part.
-const typistMark = "/keys/"
+// typistMark comes before the part of an ID that names a typist, as in "ada/~typist/7f3k/9d2x:12". A page that takes
+// up the draft of an earlier one changes only the last part. The tilde keeps other programs from using it by chance.
+const typistMark = "/~typist/"
 
 // typists has an entry for each rival of a conflict, which is empty unless it is a typist's.
 type typists map[ConflictID]string
@@ -30,4 +30,11 @@ func typistsOf(rivals []rival) typists {
 func (t typists) join(s side, a *actor) bool {
 	name, isRival := t[a.edit]
 	return slices.ContainsFunc(s, func(b *actor) bool { return t[b.edit] != "" && (!isRival || t[b.edit] == name) })
+}
+
+// mayLackWords reports whether a typist's wording could be without some of their own words. Those that they typed before
+// their changes met another's are in no side, though they stand in the conflict's range.
+func (t typists) mayLackWords(lines script) bool {
+	_, disturbed := lines.withoutStrays()
+	return slices.ContainsFunc(disturbed, func(a *actor) bool { return t[a.edit] != "" })
 }

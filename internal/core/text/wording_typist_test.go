@@ -9,9 +9,10 @@ import (
 // Ann's first Backspace is on its way when Bob's "45" arrives. Her second is sent on a base that lacks both.
 func TestATypistsEditsAreOneSideWhateverTheirBases(t *testing.T) {
 	for _, c := range []struct{ name, first, second, want string }{
-		{"one page", "ann/keys/a/p:1", "ann/keys/a/p:over1", "30 [{ann 60} {bob 45}]"},
-		{"a page and the one that took up its draft", "ann/keys/a/p:1", "ann/keys/a/q:over1", "30 [{ann 60} {bob 45}]"},
-		{"two tabs", "ann/keys/a/p:1", "ann/keys/b/p:over1", "30 [{ann 603} {bob 45} {ann 0}]"},
+		{"one page", "ann/~typist/a/p:1", "ann/~typist/a/p:over1", "30 [{ann 60} {bob 45}]"},
+		{"a page and the one that took up its draft", "ann/~typist/a/p:1", "ann/~typist/a/q:over1", "30 [{ann 60} {bob 45}]"},
+		{"two tabs", "ann/~typist/a/p:1", "ann/~typist/b/p:over1", "30 [{ann 603} {bob 45} {ann 0}]"},
+		{"a program with a path for a name", "ann/keys/a/p:1", "ann/keys/a/p:2", "30 [{ann 603} {bob 45} {ann 0}]"},
 		{"a program", "ann/p:1", "ann/p:over1", "30 [{ann 603} {bob 45} {ann 0}]"},
 	} {
 		t.Run(c.name, func(t *testing.T) {

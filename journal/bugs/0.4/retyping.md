@@ -65,6 +65,8 @@ If one retypes only a part of the other's words, there is one conflict and nothi
 A letter that one had deleted before their changes met belongs to no rival, and the cluster [cannot know it](../../decisions/exact-wordings.md#bystanders) for sure. It stays deleted in both wordings, as any uncontested edit does.
 Against a real node that was 17 of 436 such races within one word. It was far more where the other typed first and deleted after, since those words lie outside the conflict.
 
+[Most of those](part-of-the-words.md) are now exact, or say that they are not.
+
 ## Tests
 
 `web/test/retyping.test.ts` has the races, and the ordinary work: 256 pairs in neighbouring words and 196 later corrections, with no conflict and no rival. `web/browser/retyping.test.ts` has the real node and Chromium.

@@ -35,7 +35,7 @@ export const routeOf = ({ operations, undo, patches }: Pick<Edit, "operations" |
   operations || undo || patches.some(({ slice, copy }) => slice || copy) ? "structure" : "edits";
 
 /** Begins the part of an ID that names a typist: see `newTypist`. */
-export const typistMark = "/keys/";
+export const typistMark = "/~typist/";
 
 export const isTypist = (writer: string) => writer.includes(typistMark);
 

@@ -97,7 +97,7 @@ export class ConflictDialog {
     };
     const settle = action("Settle", "Saving…", () => askAndSettle(text), true);
     this.status.textContent = `${plural(wordings.length, "change")} met in these words. All are in the text until someone chooses.`;
-    if (cut) this.status.textContent += " They are too long or too many to show whole, so edit the words below. The history has them all.";
+    if (cut) this.status.textContent += " They cannot all be shown whole, so edit the words below. The history has them all.";
     this.body.replaceChildren(h("div", { class: "choices" }, ...choices), h("h3", {}, "The text will read"), inContext(result));
     if (this.source.mayDecide) this.body.append(h("div", { class: "row" }, box, settle));
   }

@@ -5,7 +5,7 @@ import { moveSelected, type Range, type Side, touches } from "../view/positions"
 import { reach, type Sliced, type Unit } from "../view/typing";
 import { type Change, growth } from "./change";
 import { type Claim, type Erasure, type Key, Run } from "./run";
-import { mostCells, Stretch, type Taken, type Unread } from "./stretch";
+import { type Cell, mostCells, Stretch, type Taken, type Unread } from "./stretch";
 
 /** Someone who has put the cursor at some words takes this long to see that they have changed, read the new ones and think again. */
 const readingMs = 2000;
@@ -68,7 +68,7 @@ export class Aim {
   /** Backspace (-1) or Delete (1) at the cursor. It gives nothing if the key can simply act on the view. */
   erase(cursor: number, side: Side, unit: Unit): Erasure | undefined {
     this.select({ from: cursor, to: cursor });
-    if (this.lastKey.wasSpared && this.now() - this.lastKey.time >= lookingMs) this.forget();
+    if (this.lastKey.wasSpared && this.hasLooked) this.forget();
     const erasure = this.current()?.erase(cursor, side, unit);
     if (!erasure) return undefined;
     this.lastKey = { time: this.now(), wasSpared: erasure.deleted.length === 0 };
@@ -105,6 +105,15 @@ export class Aim {
     return this.run?.stretch.isLost ? undefined : this.run?.claim();
   }
 
+  meet(): void {
+    this.run?.meet();
+  }
+
+  /** The run's place, if that is in a conflict. */
+  get contested(): Cell[] {
+    return this.isRunning ? this.run!.contested : [];
+  }
+
   /** The person has turned to something else, such as a card, which may itself change the text at the cursor. */
   leave(): void {
     this.run = undefined;
@@ -131,6 +140,13 @@ export class Aim {
     if (step.time - this.steps[0]?.time > 2 * readingMs) this.steps = this.steps.filter(({ time }) => step.time - time < readingMs);
     this.steps.push(step);
     return step;
+  }
+
+  /** Nobody can have looked at words that went on changing while they paused. */
+  private get hasLooked(): boolean {
+    const since = this.now() - lookingMs;
+    const latest = this.isRunning ? this.run!.latestChange : undefined;
+    return this.lastKey.time <= since && !this.steps.some(({ order, time }) => order === latest && time > since);
   }
 
   private get isRunning(): boolean {

@@ -59,6 +59,7 @@ export class Run {
   private heard = -1;
   private isDue = false;
   private hasClaimed = false;
+  private hasMet = false;
   /** A key was kept from others' words, so the person means to replace something there. */
   private hasSpared = false;
   private beside?: Claim["beside"];
@@ -188,6 +189,23 @@ export class Run {
     this.hasClaimed = true;
     const struck = place.flatMap(({ isStruck, isGone, origin }) => (isStruck && isGone && origin ? [origin] : []));
     return { base: first.base, struck, beside };
+  }
+
+  /** The order of the last unread change at the cursor. */
+  get latestChange(): number {
+    return Math.max(...this.place().map(({ unread }) => unread?.order ?? -1));
+  }
+
+  /** The person's edits at this place have met another's on their way. */
+  meet(): void {
+    // What they had sent before is not yet in the conflict.
+    this.isDue ||= !this.hasClaimed && !this.hasMet;
+    this.hasMet = true;
+  }
+
+  /** All that has changed around the cursor, once it is known to be in a conflict. */
+  get contested(): Cell[] {
+    return this.hasClaimed || this.hasMet ? this.place() : [];
   }
 
   /** The first and the last index that a cursor may have been meant for. At an end of new words, it is at that end of the old ones. */

@@ -28,6 +28,8 @@ export interface Cell extends Partial<Taken> {
   isGone?: boolean;
   /** The person has deleted it. If it is still in the view, their key could not reach it. */
   isStruck?: boolean;
+  /** A rival has been sent only to bring it into the conflict. */
+  isReached?: boolean;
   /** The change that inserted or deleted it. */
   unread?: Unread;
 }

@@ -25,6 +25,7 @@ import { keyOf, rivalFor, takenFrom } from "./claim";
 import { type Excerpt, restoreLayer, takeExcerpts } from "./excerpt";
 import { type Held, moveHeld } from "./held";
 import { Layer } from "./layer";
+import { rivalsForMargins } from "./margin";
 import { Meeting, supersedes, withWords } from "./meeting";
 import { type Collision, findOverlaps, type Overlap } from "./overlap";
 import { isPlain, isUntouched, type Piece, shared, sum, visible } from "./pieces";
@@ -453,6 +454,7 @@ export class Sync {
 
   private endMeeting({ rival, hasMetSent }: Meeting): void {
     if (this.sent && hasMetSent) this.sent.hasMet = true;
+    if (rival || hasMetSent) this.aim?.meet();
     this.queue(rival);
   }
 
@@ -558,6 +560,7 @@ export class Sync {
     this.trail.add(event);
     this.choice?.reach(event);
     this.claim();
+    if (isTypist(this.writer)) for (const rival of rivalsForMargins(this.aim?.contested ?? [], this.trail)) this.queue(rival);
   }
 
   /** Words a refused edit afresh, on the present version. It still deletes and inserts the same characters. */

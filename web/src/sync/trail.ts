@@ -30,6 +30,12 @@ export class Trail {
     return this.events.slice(i + 1).flatMap((event) => event.edits.flatMap((edit) => edit.patches?.toReversed() ?? []));
   }
 
+  /** The first of some versions that the stream has passed through lately. */
+  earliest(versions: string[]): string | undefined {
+    const wanted = new Set(versions);
+    return wanted.size === 0 ? undefined : this.events.find(({ version }) => wanted.has(version))?.version;
+  }
+
   /** A character's offset at another version. Undefined if that lacks it, or if the stream did not pass through both lately. */
   offsetAt(version: string, origin: Origin): number | undefined {
     const indexes = [origin.version, version].map((one) => this.events.findLastIndex((event) => event.version === one));

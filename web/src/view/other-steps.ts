@@ -32,6 +32,12 @@ export class OtherSteps {
     return () => (this.steps = this.steps.filter((other) => other !== noted));
   }
 
+  /** For a key that repeats: a run of them is one step. */
+  addOnce(step: OtherStep, time: number): void {
+    const last = this.steps.at(-1);
+    if (last?.what !== step.what || last.time !== time || last.isPassed) this.add(step, time);
+  }
+
   /** The text's history begins again, at time 0. */
   startOver(): void {
     for (const step of this.steps) step.time = 0;

@@ -414,6 +414,11 @@ export class TextView {
       tell("Someone else has just changed the text there. Their words were kept.");
       this.scrollTo(this.selected.head, "nearest");
     }
+    if (hasSpared && changes.every(({ from, to, insert }) => from === to && insert === "")) {
+      // To the person it was a step, so undo must not take the one before in its place.
+      this.lastKey = undefined;
+      this.otherSteps.addOnce({ what: "delete where someone else had just written" }, this.history.time);
+    }
     return this.type(changes, kind, intent);
   }
 

@@ -98,14 +98,22 @@ export async function runRace({ linkMs, entrants }: Race, venue: Venue, log: (li
 
 const replaced = (text: string, { from, to }: Pick<Plan, "from" | "to">, words: string) => text.slice(0, from) + words + text.slice(to);
 
+/** The whole text as each meant it to read. */
+export const meant = ({ text, entrants }: Race) =>
+  entrants.map((entrant, i) => `${names[i]}: ${replaced(text, planOf(entrant.way, entrant), entrant.words)}`);
+
+/** The whole text with each wording of its first conflict. */
+export const offered = ({ text, conflicts: [conflict] }: Result) =>
+  conflict.wordings.map(({ author, text: wording }) => `${author}: ${replaced(text, conflict, wording)}`).sort();
+
 /**
  * Says how a result breaks the law. Two people who replace the same letters get one conflict, with just the wordings that they meant.
  * If one replaces only some of the other's letters, the conflict may leave out a part that only one of them changed.
  */
-export function breachOf({ text: was, entrants }: Race, { text, conflicts, hadSeen, areBothStopped }: Result): string | undefined {
+export function breachOf(race: Race, result: Result): string | undefined {
+  const [{ text: was, entrants }, { text, conflicts, hadSeen, areBothStopped }] = [race, result];
   const plans = entrants.map((entrant) => planOf(entrant.way, entrant));
   const [hers, his] = entrants.map(({ words }) => words);
-  const meant = plans.map((plan, i) => replaced(was, plan, entrants[i].words));
   const [first, last] = plans.toSorted((a, b) => a.from - b.from);
   if (first.to < last.from) {
     const both = replaced(replaced(was, plans[1], his), plans[0], hers);
@@ -119,9 +127,7 @@ export function breachOf({ text: was, entrants }: Race, { text, conflicts, hadSe
   if (!isRestKept || !text.includes(hers) || !text.includes(his)) return "letters are lost or shuffled";
   if (first.from !== last.from || first.to !== last.to || areBothStopped) return undefined;
 
-  const [conflict] = conflicts;
-  const offered = conflict.wordings.map(({ author, text: wording }) => `${author}: ${replaced(text, conflict, wording)}`).sort();
-  if (conflict.cut || offered.join() !== meant.map((sentence, i) => `${names[i]}: ${sentence}`).join()) return "wrong wordings";
+  if (conflicts[0].cut || offered(result).join() !== meant(race).join()) return "wrong wordings";
   return [hers + his, his + hers].some((words) => replaced(was, all, words) === text) ? undefined : "a wrong text";
 }
 
@@ -154,4 +160,24 @@ export function randomRace(random: Random): Race {
   const pick = <T>(all: T[]) => all[random.below(all.length)];
   const keyMs = names.map(() => pick([60, 200, 500])).map((slowest) => Array.from({ length: 7 }, () => 20 + random.below(slowest)));
   return raceOf(random.below(3), [pick(ways), pick(ways)], random.below(1501), pick(linkDelays), keyMs);
+}
+
+const overlaps = [
+  ["thirty days", "thirty"],
+  ["thirty days", "days"],
+  ["thirty days of", "days"],
+  ["thirty days", "days of"],
+  ["thirty", "thir"],
+];
+
+/** Each deletes and then types, and only some of the letters are both's. */
+export function partialRace(random: Random): Race {
+  const [race, text] = [randomRace(random), "Pay in thirty days of it."];
+  const pick = <T>(all: T[]) => all[random.below(all.length)];
+  const olds = random.oneIn(2) ? pick(overlaps) : pick(overlaps).toReversed();
+  const [ada, bo] = race.entrants.map((entrant, i) => {
+    const way = pick<WayName>(["select", "cut", "Backspace", "Delete"]);
+    return { ...entrant, way, at: text.indexOf(olds[i]), old: olds[i], words: ["ABC", "456"][i] };
+  });
+  return { ...race, text, entrants: [ada, bo] };
 }

@@ -33,7 +33,7 @@ export class Typist {
     snapshot: Snapshot,
     private now: () => number,
   ) {
-    this.sync = new Sync(`${name}/keys/${name}/1`, snapshot);
+    this.sync = new Sync(`${name}/~typist/${name}/1`, snapshot);
     this.text = new FlatText(snapshot.text);
     this.sync.aim = new Aim(this.sync, now);
     this.arrivals = new Arrivals(now);
