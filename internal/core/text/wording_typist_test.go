@@ -6,6 +6,13 @@ import (
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
+func (r *rivalry) applyAs(id, author string, base mesh.Vector, patch Patch) {
+	seen := r.Version()
+	r.Apply(&Edit{
+		Site: 1, Base: base, Seen: seen, Key: seen.Sum(), ID: id, Author: Author{Name: author}, Patches: []Patch{patch},
+	})
+}
+
 // Ann's first Backspace is on its way when Bob's "45" arrives. Her second is sent on a base that lacks both.
 func TestATypistsEditsAreOneSideWhateverTheirBases(t *testing.T) {
 	for _, c := range []struct{ name, first, second, want string }{
@@ -17,17 +24,20 @@ func TestATypistsEditsAreOneSideWhateverTheirBases(t *testing.T) {
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			r := newRivalry("in 30 days")
-			apply := func(id, author string, base mesh.Vector, patch Patch) {
-				seen := r.Version()
-				r.Apply(&Edit{
-					Site: 1, Base: base, Seen: seen, Key: seen.Sum(), ID: id, Author: Author{Name: author}, Patches: []Patch{patch},
-				})
-			}
-			apply(c.first, "ann", firstVersion, Patch{At: 4, Delete: 1})
-			apply("bob:1", "bob", firstVersion, Patch{At: 3, Delete: 2, Insert: "45"})
-			apply(c.second, "ann", firstVersion, Patch{At: 3, Delete: 1})
-			apply("ann:2", "ann", r.Version(), Patch{At: 3, Insert: "60"})
+			r.applyAs(c.first, "ann", firstVersion, Patch{At: 4, Delete: 1})
+			r.applyAs("bob:1", "bob", firstVersion, Patch{At: 3, Delete: 2, Insert: "45"})
+			r.applyAs(c.second, "ann", firstVersion, Patch{At: 3, Delete: 1})
+			r.applyAs("ann:2", "ann", r.Version(), Patch{At: 3, Insert: "60"})
 			r.wantWordings(t, c.want)
 		})
 	}
+}
+
+// Ann types behind the old words, and then deletes them. Her new ones never meet Bob's change, so they are in no side.
+func TestAConflictIsCutIfATypistsWordingLacksWhatSheTypedFirst(t *testing.T) {
+	r := newRivalry("in 30 days")
+	r.applyAs("ann/~typist/a/p:1", "ann", firstVersion, Patch{At: 10, Insert: "a month"})
+	r.applyAs("bob:1", "bob", firstVersion, Patch{At: 3, Delete: 2, Insert: "45"})
+	r.applyAs("ann/~typist/a/p:over1", "ann", firstVersion, Patch{At: 3, Delete: 7})
+	r.wantWordings(t, "30 days [{bob 45 days} {ann }] cut")
 }

@@ -24,8 +24,8 @@ function ownMargin(cells: Cell[], theirBase: string, trail: Trail): Rival | unde
   const struck = cells.filter(({ isStruck, isGone, origin }) => isStruck && isGone && origin);
   const earlier = struck.filter(({ origin, isReached }) => !isReached && trail.offsetAt(theirBase, origin!) === undefined);
   const base = trail.earliest([theirBase, ...earlier.map(({ origin }) => origin!.version)])!;
-  if (base === theirBase) return undefined;
   for (const cell of struck) cell.isReached = true;
+  if (base === theirBase) return undefined;
   const offsets = struck.flatMap(({ origin }) => trail.offsetAt(base, origin!) ?? []);
   return rivalAt(
     base,

@@ -28,7 +28,7 @@ export interface Cell extends Partial<Taken> {
   isGone?: boolean;
   /** The person has deleted it. If it is still in the view, their key could not reach it. */
   isStruck?: boolean;
-  /** A rival has been sent only to bring it into the conflict. */
+  /** It is within the conflict, or a rival has been sent to bring it there. */
   isReached?: boolean;
   /** The change that inserted or deleted it. */
   unread?: Unread;
