@@ -21,6 +21,8 @@ The build was 1697c117, with three real nodes at the standard delays, and real k
 | This page against nodes of 0.3.1 | 3 | always a conflict, but those nodes split a typist's wording, such as "3" and "45" |
 | A draft that the page of 0.3.1 had kept | 1 | saved, and listed as a conflict, with "453" for "45" on those nodes |
 
+After the mends we repeated 18 of the first row's races, the agents' rewrites, the partial retypes and the ordinary work. All held, and the 2 that had lacked a letter were `cut`.
+
 A page that takes up a draft of 0.3.1 keeps its writer's name, and so is no typist until it is opened afresh. That is from reading the code.
 
 ## Typing in the 3 MB contract
