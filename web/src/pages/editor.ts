@@ -1,33 +1,36 @@
+import type { Styles } from "../api/layout";
 import { type Host, isFinal, Session } from "../client";
 import { Authors } from "../editor/authors";
 import { EditorContext } from "../editor/context";
 import { storeDraft } from "../editor/drafts";
-import { Find } from "../editor/find";
 import { Indicator } from "../editor/indicator";
 import { inNextLull, noteTyping } from "../editor/lull";
 import { leave, open, type Opened } from "../editor/open";
 import { OtherTabs } from "../editor/other-tabs";
 import { Outline } from "../editor/outline";
-import { face, Presence } from "../editor/presence";
 import { Overlaps } from "../editor/overlaps";
+import { face, Presence } from "../editor/presence";
 import { SetAsidePanel } from "../editor/set-aside";
-import { plainParagraph } from "../editor/typography";
 import { Title } from "../editor/title";
-import { Versions } from "../editor/versions";
+import { plainParagraph } from "../editor/typography";
+import { Find } from "../find";
 import { NegotiationTools } from "../negotiation";
+import { Printer } from "../print";
 import { ReviewTools } from "../review";
+import { Versions } from "../review/versions";
 import { StructureTools } from "../structure";
 import { noStyles } from "../structure/looks";
-import type { Styles } from "../structure/protocol";
 import { Aim } from "../sync/aim";
 import type { Change } from "../sync/change";
 import type { Overlap } from "../sync/overlap";
-import { movePosition } from "../view/positions";
-import { type Layout, TextView } from "../view/text-view";
-import { chooseName, displayName, mayChangeText, mayEdit, signIn, type Visit, whoAmI } from "./connect";
+import { movePosition } from "../sync/positions";
+import { h } from "../ui/dom";
+import { brand, showUnderNotice } from "../ui/frame";
+import { displayName, mayChangeText, mayEdit, type Visit } from "../ui/visit";
+import type { Layout } from "../view/layout";
+import { TextView } from "../view/text-view";
+import { chooseName, signIn, whoAmI } from "./connect";
 import { drawCurtain } from "./curtain";
-import { h } from "./dom";
-import { brand, showUnderNotice } from "./frame";
 import { noteCursorMove } from "./presses";
 import { shareButton } from "./sharing";
 
@@ -77,7 +80,12 @@ class EditorPage implements Host {
     this.view.onSelect(() => opened.sync.select(this.view.selectedRanges[0]));
     this.editor = new EditorContext(this.view, this.session);
     const conflicts = () => this.review.conflicts;
-    this.structure = new StructureTools(this.editor, visit, () => this.review.flush(), conflicts);
+    this.structure = new StructureTools(
+      this.editor,
+      visit,
+      () => this.review.flush(),
+      (structured) => new Printer(this.editor, structured, conflicts),
+    );
     this.find = new Find(this.editor, this.structure);
     this.review = new ReviewTools(this.editor, visit, (changes) => this.noteKey(changes));
     this.title = new Title(this.editor, mayChangeText(visit.me));

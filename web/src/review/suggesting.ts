@@ -1,13 +1,13 @@
+import type { CatchUp, Edit } from "../api/protocol";
 import type { Session, Slice } from "../client";
 import { pause } from "../client/client";
-import type { CatchUp, Edit } from "../client/protocol";
 import type { EditorContext } from "../editor/context";
-import { tell } from "../pages/frame";
 import { clipOfSlice } from "../structure/clip";
 import { type Change, countPoints } from "../sync/change";
+import { moveRange, type Range, touches } from "../sync/positions";
+import { tell } from "../ui/frame";
 import { mostSteps } from "../view/history";
-import { moveRange, type Range, touches } from "../view/positions";
-import type { Intent } from "../view/text-view";
+import type { Intent } from "../view/layout";
 import type { Outbox, Outgoing } from "./outbox";
 import { hasOnlyFormatting, joined, looksOf, type Pasted, pastedAs, pastedOf, retyped } from "./pasted";
 import { acceptedAt, covers, disturbs, extend, inOrder, isEmpty, partsBetween, precedes, remainder, shorten, withFirst } from "./proposal";

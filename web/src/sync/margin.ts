@@ -2,7 +2,7 @@
 // If one retypes only a part of the other's words, the rest would be missing from the wordings. So a page that knows of
 // the conflict reaches out to them. See journal/bugs/0.4/part-of-the-words.md.
 
-import type { Edit } from "../client/protocol";
+import type { Edit } from "../api/protocol";
 import { rivalAt } from "./meeting";
 import { type Cell, isGhost } from "./stretch";
 import type { Trail } from "./trail";

@@ -16,8 +16,7 @@ import {
   isTypist,
   type Patch,
   type Snapshot,
-} from "../client/protocol";
-import { joinRanges, lastIndex, overlaps, type Range, takingIn, touches } from "../view/positions";
+} from "../api/protocol";
 import type { Aim } from "./aim";
 import type { Change } from "./change";
 import { Choice } from "./choice";
@@ -29,6 +28,7 @@ import { rivalsForMargins } from "./margin";
 import { Meeting, supersedes, withWords } from "./meeting";
 import { type Collision, findOverlaps, type Overlap } from "./overlap";
 import { isPlain, isUntouched, type Piece, shared, sum, visible } from "./pieces";
+import { joinRanges, lastIndex, overlaps, type Range, takingIn, touches } from "./positions";
 import { contentOf } from "./request";
 import { lostTo, type SetAside, setAside, structureAside } from "./set-aside";
 import { blindManner, type Stated } from "./statement";
