@@ -9,6 +9,7 @@ import (
 	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/structure/read"
 	"quillmesh.dev/quillmesh/internal/core/structure/rewrite"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
@@ -26,7 +27,10 @@ const (
 )
 
 // Undoing is what an author has done since a time, followed as far as a Reader's version.
-type Undoing struct{ trail *sheet.Trail }
+type Undoing struct {
+	trail *sheet.Trail
+	alone mesh.Vector // Nobody else has changed anything since.
+}
 
 // Plan takes that work back, in a new plan on the sheet of that version. It takes out what the author has inserted, and puts back what
 // they have deleted or changed. What others have done stays, also inside the author's words.
@@ -38,6 +42,7 @@ func (u Undoing) Plan(p *sheet.Plan) (*sheet.Plan, error) {
 		p.PaintPlain(u.trail)
 	}
 	rewrite.TakeBackInNotes(p, u.trail)
+	read.ForgetRacesSince(p, u.alone)
 	all := p.Patches()
 	needed := slices.DeleteFunc(slices.Clone(all), func(patch text.Patch) bool {
 		return patch.Insert != "" && patch.Delete <= len(patch.Insert) && patch.Insert == p.Base().Text(patch.At, patch.At+patch.Delete)
@@ -75,15 +80,15 @@ func (r *Reader) Undo(work Work, afford func(bytes int) error) (Undoing, error) 
 	scanErr := r.rows.disk.Scan(traces.Key(first), traces.End(), func(_, row []byte) bool {
 		s, trace := cutSpan(row)
 		if s.position() != reached {
-			f.trail, f.old = sheet.NewTrail(), oldText{} // Nothing can be followed across a hole.
+			f.trail, f.old, f.alone = sheet.NewTrail(), oldText{}, s.from // Nothing can be followed across a hole.
 		}
 		reached, err = s.to.Sum(), f.visit(s, trace)
 		return err == nil
 	})
 	if reached != r.Version().Sum() {
-		f.trail = sheet.NewTrail()
+		f.trail, f.alone = sheet.NewTrail(), r.Version()
 	}
-	return Undoing{f.trail}, errors.Join(err, scanErr)
+	return Undoing{f.trail, f.alone}, errors.Join(err, scanErr)
 }
 
 // A follower goes forwards through the edits, and gives each to a trail.
@@ -99,6 +104,7 @@ type follower struct {
 	// laterCopies has, for an edit that was retried at other sites, the rest of its copies. A version has the edit if it has any.
 	laterCopies map[sheet.Deed][]sheet.Deed
 	trail       *sheet.Trail
+	alone       mesh.Vector // see Undoing
 	changes     []sheet.Change
 	bytes       int
 	old         oldText
@@ -256,11 +262,15 @@ func (f *follower) visit(s span, trace []byte) (err error) {
 		entry, f.changes = edit.entry, appendChanges(f.changes[:0], f.steps.effectsOf(edit), edit.parted)
 		deed := sheet.Deed{Site: edit.site, Number: reached[edit.site]}
 		switch {
-		case !needed || entry == noEntry:
+		case entry == noEntry:
+			f.trail.PassKnowing(f.changes, other)
+		case !needed:
+			f.alone = reached
 			f.trail.PassKnowing(f.changes, other)
 		case f.isOwn(words.heading(entry)) && f.isIn(f.Within, deed) && !f.isRestored(deed):
 			err = f.take(words.undoable(entry), deed, before)
 		default:
+			f.alone = reached
 			f.pass(words.undoable(entry), deed, before, other)
 		}
 		if bytes := f.trail.Stretches() * bytesPerStretch; err == nil && bytes > f.afforded+1<<20 {

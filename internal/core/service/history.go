@@ -19,6 +19,7 @@ type History struct {
 	OrFromLog bool
 	// IfReady gives ErrHistoryUnready at once, in the place of a long wait for the history to be copied or replayed.
 	IfReady bool
+	Checked bool // as for a Read
 }
 
 // Past is a document's history. It may be used on any goroutine.
@@ -88,6 +89,8 @@ func (h *History) try(s *Service, c *call) *problem.Error {
 		return s.awaitNews(c, errUnsure)
 	case !d.Version().Includes(after):
 		return s.awaitNews(c, errBehind)
+	case c.atLeast == nil && h.Checked && s.awaitsRaces(c, d):
+		return errChecking
 	case c.atLeast == nil:
 		c.atLeast = new(d.Version())
 	}

@@ -29,7 +29,10 @@ type stretch struct {
 	// Own paints may be concurrent, so seen has a set of all their values for each key, and is of those that none of them replaced.
 	was, seen, is   text.Look
 	wasMark, isMark Mark
-	anchors         []anchor
+	// marks has wasMark, and all that own edits have made of it. If some raced, each key may have the value of any.
+	marks      []Mark
+	marksRaced bool
+	anchors    []anchor
 }
 
 type stretchKind uint8

@@ -114,7 +114,7 @@ func (p *Plan) unpaint(at int, s *stretch) (hadMark bool) {
 	hadMark = true
 	for _, run := range slices.Collect(p.draft.Runs(at, at+s.length)) {
 		mark, _ := splitMark(run.Look)
-		hadMark = hadMark && (s.wasMark == s.isMark || mark == s.isMark)
+		hadMark = hadMark && (s.wasMark == s.isMark || s.isAsLeft(mark))
 		p.countUses(at, at+run.Length, -1)
 		p.repaint(Span{at, at + run.Length, run.Look}, s.unpainted(run.Look))
 		p.countUses(at, at+run.Length, 1)

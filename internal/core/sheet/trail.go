@@ -253,10 +253,14 @@ func (s *stretch) notePaint(was, is text.Look) {
 	wasMark, was := splitMark(was)
 	isMark, is := splitMark(is)
 	if wasMark != isMark {
-		if s.wasMark == s.isMark || s.isMark != wasMark {
-			s.wasMark = wasMark
+		if !s.isMadeOfOwn(wasMark) {
+			s.wasMark, s.marks, s.marksRaced = wasMark, []Mark{wasMark}, false
+		} else if wasMark != s.isMark {
+			s.marksRaced = true
 		}
-		s.isMark = isMark
+		if s.isMark = isMark; !slices.Contains(s.marks, isMark) {
+			s.marks = append(slices.Clip(s.marks), isMark)
+		}
 	}
 	for key, value := range Changes(was, is) {
 		earlier, seen, heads := isSet+was.Get(key), text.Look(s.seen.Get(key)), text.Look(s.is.Get(key))
@@ -268,6 +272,21 @@ func (s *stretch) notePaint(was, is text.Look) {
 	}
 }
 
+// isMadeOfOwn reports whether each key of a mark is as in one of the stretch's marks.
+func (s *stretch) isMadeOfOwn(mark Mark) bool {
+	for key, value := range Changes(text.Look(s.isMark), text.Look(mark)) {
+		if !slices.ContainsFunc(s.marks, func(m Mark) bool { return text.Look(m).Get(key) == value }) {
+			return false
+		}
+	}
+	return s.marks != nil
+}
+
+// isAsLeft reports whether nobody else has changed the mark that own edits gave the stretch.
+func (s *stretch) isAsLeft(mark Mark) bool {
+	return mark == s.isMark || s.marksRaced && s.isMadeOfOwn(mark)
+}
+
 // unpainted takes back those keys of a stored look that are still as own edits left them.
 func (s *stretch) unpainted(look text.Look) text.Look {
 	for key, heads := range s.is.All() {
@@ -275,7 +294,7 @@ func (s *stretch) unpainted(look text.Look) text.Look {
 			look = look.With(key, s.was.Get(key)[len(isSet):])
 		}
 	}
-	if mark, _ := splitMark(look); mark == s.isMark {
+	if mark, _ := splitMark(look); s.isAsLeft(mark) {
 		look = s.wasMark.On(look)
 	}
 	return look

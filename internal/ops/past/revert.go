@@ -59,7 +59,7 @@ func (o *Ops) revert(ctx context.Context, r Reversion, ifReady bool) (Reverted, 
 	var base string
 	var made bool
 	var doubt error
-	request := replica.History{Doc: r.Doc, After: r.Base, Fresh: true, IfReady: ifReady}
+	request := replica.History{Doc: r.Doc, After: r.Base, Fresh: true, IfReady: ifReady, Checked: true}
 	_, err = o.work.WithHistory(ctx, r.Caller, request, func(ctx context.Context, past *service.Past, index *history.Reader) error {
 		base = past.NameOf(index.Version())
 		if idsGivenUp {

@@ -33,19 +33,29 @@ type Check struct {
 	newest *sheet.Sheet
 	listed []mesh.Vector
 	lost   map[string]string
+	since  map[string]mesh.Vector // for each of those, what the bases of all its races have
 }
 
 // NewCheck begins with none.
 func NewCheck(f *text.Frozen) *Check {
 	newest := sheet.At(f, f.Version())
-	return &Check{text: f, newest: newest, listed: listedIn(newest), lost: map[string]string{}}
+	return &Check{
+		text: f, newest: newest, listed: listedIn(newest), lost: map[string]string{}, since: map[string]mesh.Vector{},
+	}
 }
 
 // Add takes a race that the text has.
 func (c *Check) Add(r document.Race) {
-	if r.Before.Includes(c.text.Watermark()) { // Only a text that was made anew from the history can lack that.
-		r.Base = r.Base.Join(c.text.Watermark())
-		maps.Copy(c.lost, lossesOf(c.text, without(r, c.listed)))
+	if !r.Before.Includes(c.text.Watermark()) { // Only a text that was made anew from the history can lack that.
+		return
+	}
+	r.Base = r.Base.Join(c.text.Watermark())
+	for key, value := range lossesOf(c.text, without(r, c.listed)) {
+		since := r.Base
+		if earlier, found := c.since[key]; found {
+			since = since.Meet(earlier)
+		}
+		c.lost[key], c.since[key] = value, since
 	}
 }
 
@@ -58,7 +68,7 @@ func (c *Check) List(through mesh.Vector) *text.Values {
 	}
 	p := sheet.NewPlan(c.newest, vocab.NoEdit, 0)
 	for _, key := range slices.Sorted(maps.Keys(c.lost))[:min(len(c.lost), mostListed)] {
-		p.SetValue(key, c.lost[key])
+		p.SetValue(key, read.WithSince(c.lost[key], c.since[key]))
 	}
 	if len(c.lost) <= mostListed {
 		p.SetValue(listedKey, fmt.Sprint(through[0], through[1], through[2]))

@@ -1,12 +1,14 @@
 package read
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"unicode"
 
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
 // Where one site has both some formatting and some patches of one base, it needs no rival values to tell what the patches missed.
@@ -54,6 +56,30 @@ func IsListed(s *sheet.Sheet, key string) bool { return racedMove(s.RivalValues(
 func ForgetRaces(p *sheet.Plan, then *sheet.Sheet) {
 	for key, values := range p.Base().AllRivalValues(FormattingPrefix) {
 		if racedMove(values) != "" && !IsListed(then, key) {
+			p.SetValue(key, "")
+		}
+	}
+}
+
+// sinceSign follows the extent in the value of a register that a check of races has written.
+const sinceSign = " since "
+
+// WithSince adds to such a value a version that has none of the edits that raced.
+func WithSince(value string, since mesh.Vector) string {
+	return strings.Replace(value, "\n", sinceSign+fmt.Sprintln(since[0], since[1], since[2]), 1)
+}
+
+// ForgetRacesSince is for a plan that takes back every edit since a version, and so all that those cost each other.
+func ForgetRacesSince(p *sheet.Plan, version mesh.Vector) {
+	for key := range p.Base().AllRivalValues(FormattingPrefix) {
+		isLater := func(value string) bool {
+			head, _, _ := strings.Cut(value, "\n")
+			_, numbers, _ := strings.Cut(head, sinceSign)
+			var since mesh.Vector
+			_, err := fmt.Sscan(numbers, &since[0], &since[1], &since[2])
+			return err == nil && since.Includes(version)
+		}
+		if slices.ContainsFunc(p.RivalValues(key), isLater) {
 			p.SetValue(key, "")
 		}
 	}
