@@ -78,7 +78,7 @@ func (s *Service) advanceCheck(x *raceCheck) (done bool) {
 		t, err = s.state.Docs.TextForBase(d, d.OldestRaced().Join(t.Watermark()))
 	}
 	if t != nil {
-		s.startCheck(x, d.Races(), t.Freeze())
+		s.startCheck(x, d, t.Freeze())
 	}
 	return err != nil // A read that waits for them will ask again.
 }
@@ -87,12 +87,12 @@ func (s *Service) mayList(x *raceCheck) bool {
 	return s.mayDecide() || s.config.Log.Writable() && s.now().Since(x.foundAt) >= leaveToDecider
 }
 
-func (s *Service) startCheck(x *raceCheck, races []document.Race, frozen *text.Frozen) {
+func (s *Service) startCheck(x *raceCheck, d *document.Document, frozen *text.Frozen) {
 	x.inJob, x.atLeast = true, nil
-	state, resources := s.state, s.config.Resources
+	state, resources, races, oldest := s.state, s.config.Resources, d.Races(), d.OldestRaced()
 	s.config.Start(job.Compute, func() job.Result {
 		defer frozen.Release()
-		result := checkIn(frozen, races, resources)
+		result := checkIn(frozen, races, oldest, resources)
 		return job.Result{Then: func() {
 			for i, cost := range result.costs {
 				resources.Charge(races[i].Payer, cost, s.now())
@@ -111,11 +111,12 @@ type checked struct {
 	costs   []time.Duration // of each of those
 }
 
-func checkIn(frozen *text.Frozen, races []document.Race, resources *document.Resources) checked {
+func checkIn(frozen *text.Frozen, races []document.Race, oldest mesh.Vector, resources *document.Resources) checked {
 	result := checked{list: text.Edit{Base: frozen.Version()}, through: frozen.Version()}
 	// Unsound structure must not end the node. It cannot be read either, so there is no list to add to.
 	_ = document.Contain(func() error {
 		check, spent := race.NewCheck(frozen), time.Duration(0)
+		check.Expect(oldest)
 		for _, r := range races {
 			if !result.through.Includes(r.After()) {
 				break

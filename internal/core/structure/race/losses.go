@@ -12,11 +12,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/structure/stored"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
-	"quillmesh.dev/quillmesh/internal/mesh"
 )
-
-// A span is the edits that one version has and an earlier one lacks.
-type span struct{ from, to mesh.Vector }
 
 // mostSearched bounds the stretches whose words are looked for in all that was written.
 const mostSearched = 1000
@@ -26,23 +22,21 @@ const mostCuts = 20
 
 // noteLosses adds a register for each line whose formatting by some edits was lost to the patches of others.
 // It judges by the sheet that has both, since no entry says what its planner had seen.
-func noteLosses(lost map[string]string, f *text.Frozen, rewriting, formatting span, both *sheet.Sheet) {
-	if rewriting.from == rewriting.to || formatting.from == formatting.to {
-		return
-	}
-	patches := f.Diff(rewriting.from, rewriting.to)
-	changed := stored.ReformattedBetween(f, rewriting.from, formatting.from, formatting.to, patches)
+func noteLosses(lost map[string]string, f *text.Frozen, rewriting, formatting text.Edits, both *sheet.Sheet) {
+	f = f.MeasuredAt(rewriting.From)
+	patches := f.Diff(rewriting.From, rewriting.To)
+	changed := stored.ReformattedBetween(f, rewriting.From, formatting.From, formatting.To, patches)
 	if changed == nil {
 		return
 	}
-	base := sheet.AsOf(f, rewriting.from, formatting.from)
+	base := sheet.AsOf(f, rewriting.From, formatting.From)
 	informed := sheet.NewPlan(changed.Over(base), vocab.NoEdit, 0)
-	if len(patches) > 1 && rewriting.from == formatting.to {
-		rewrite.Apply(informed, rejoined(base, patches, f.Diff(formatting.from, formatting.to)))
+	if len(patches) > 1 && rewriting.From == formatting.To {
+		rewrite.Apply(informed, rejoined(base, patches, f.Diff(formatting.From, formatting.To)))
 	} else {
 		rewrite.Apply(informed, patches)
 	}
-	c := comparison{base, sheet.AsOf(f, rewriting.to, rewriting.to.Join(formatting.to)), informed.Sheet, patches, lost}
+	c := comparison{base, sheet.AsOf(f, rewriting.To, rewriting.To.Join(formatting.To)), informed.Sheet, patches, lost}
 	marks := slices.DeleteFunc(slices.Clone(changed.Marks()), func(m sheet.FirstMark) bool {
 		return !m.IsStyled || read.IsListed(both, read.FormattingPrefix+string(m.Stored.ID()))
 	})

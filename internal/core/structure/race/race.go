@@ -29,18 +29,28 @@ const mostListed = 100
 
 // Check gathers what some of a text's races have cost.
 type Check struct {
-	text   *text.Frozen
-	newest *sheet.Sheet
-	listed []mesh.Vector
-	lost   map[string]string
-	since  map[string]mesh.Vector // for each of those, what the bases of all its races have
+	text    *text.Frozen
+	brushes *text.Brushes // since oldest
+	oldest  mesh.Vector
+	newest  *sheet.Sheet
+	listed  []mesh.Vector
+	lost    map[string]string
+	since   map[string]mesh.Vector // for each of those, what the bases of all its races have
 }
 
 // NewCheck begins with none.
 func NewCheck(f *text.Frozen) *Check {
 	newest := sheet.At(f, f.Version())
 	return &Check{
-		text: f, newest: newest, listed: listedIn(newest), lost: map[string]string{}, since: map[string]mesh.Vector{},
+		text: f, oldest: f.Version(), newest: newest, listed: listedIn(newest),
+		lost: map[string]string{}, since: map[string]mesh.Vector{},
+	}
+}
+
+// Expect goes through the text once for all the races whose bases have a version. Add would do that for each.
+func (c *Check) Expect(oldest mesh.Vector) {
+	if oldest = oldest.Meet(c.oldest).Join(c.text.Watermark()); c.brushes == nil || oldest != c.oldest {
+		c.oldest, c.brushes = oldest, c.text.BrushesSince(oldest)
 	}
 }
 
@@ -50,7 +60,8 @@ func (c *Check) Add(r document.Race) {
 		return
 	}
 	r.Base = r.Base.Join(c.text.Watermark())
-	for key, value := range lossesOf(c.text, without(r, c.listed)) {
+	c.Expect(r.Base)
+	for key, value := range c.lossesOf(without(r, c.listed)) {
 		since := r.Base
 		if earlier, found := c.since[key]; found {
 			since = since.Meet(earlier)
@@ -97,14 +108,19 @@ func without(r document.Race, listed []mesh.Vector) document.Race {
 }
 
 // lossesOf gives registers, by their keys. It leaves out what the edits themselves have listed.
-func lossesOf(f *text.Frozen, r document.Race) map[string]string {
-	lost, edit, unseen := map[string]string{}, span{r.Before, r.After()}, span{r.Base, r.Before}
-	after := sheet.At(f, edit.to)
-	if r.Formats {
-		noteLosses(lost, f, unseen, edit, after)
+// It reads the text only for edits that have met, since in a busy document nearly all that race are far apart.
+func (c *Check) lossesOf(r document.Race) map[string]string {
+	edit, unseen := text.Edits{From: r.Before, To: r.After()}, text.Edits{From: r.Base, To: r.Before}
+	formats, rewrites := r.Formats && c.brushes.MayHaveMet(edit, unseen), r.Rewrites && c.brushes.MayHaveMet(unseen, edit)
+	if !formats && !rewrites {
+		return nil
 	}
-	if r.Rewrites {
-		noteLosses(lost, f, edit, unseen, after)
+	lost, after := map[string]string{}, sheet.At(c.text, edit.To)
+	if formats {
+		noteLosses(lost, c.text, unseen, edit, after)
+	}
+	if rewrites {
+		noteLosses(lost, c.text, edit, unseen, after)
 	}
 	maps.DeleteFunc(lost, func(key, _ string) bool { return read.IsListed(after, key) })
 	return lost

@@ -17,7 +17,7 @@ import (
 const (
 	cutWording     = "cut" // of such a register's extent
 	longestPassage = 200
-	fewestCut      = 3   // words, unless they are a whole line. Fewer would soon be typed by chance
+	fewestCut      = 3   // words, unless they are whole. A part of one would soon be typed by chance
 	mostSought     = 500 // passages, each in the whole text. Any more are listed at once
 )
 
@@ -25,7 +25,7 @@ const (
 func CutPassage(base *sheet.Sheet, line sheet.Paragraph, p text.Patch) string {
 	from, to := max(line.From, p.At), min(line.To, p.At+p.Delete)
 	passage := strings.TrimSpace(base.Text(from, min(to, from+longestPassage)))
-	if p.Insert != "" || to-from < line.To-line.From && len(strings.Fields(passage)) < fewestCut {
+	if p.Insert != "" || len(strings.Fields(passage)) < fewestCut && !(&rewriting{base: base}).areWholeWords(from, to) {
 		return ""
 	}
 	return passage

@@ -133,7 +133,9 @@ func isInWord(c rune) bool { return unicode.IsLetter(c) || unicode.IsDigit(c) }
 
 // areWholeWords is false of some characters that begin or end within a word.
 func (r *rewriting) areWholeWords(from, to int) bool {
-	isWithin := func(at int) bool { return strings.TrimFunc(r.base.Text(at-1, at+1), isInWord) == "" }
+	isWithin := func(at int) bool {
+		return at > 0 && at < r.base.Len() && strings.TrimFunc(r.base.Text(at-1, at+1), isInWord) == ""
+	}
 	return !isWithin(from) && !isWithin(to)
 }
 

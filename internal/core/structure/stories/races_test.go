@@ -275,3 +275,34 @@ func TestFormattingThatRacedWithACutIsListedOnceItsWordsArePasted(t *testing.T) 
 		}
 	}
 }
+
+func TestFormattingThatRacedWithTheCutOfOneWordIsListedOnceThatIsPasted(t *testing.T) {
+	for length, items := range map[int]int{len("w002x"): 1, len("w002x "): 1, len("w002"): 0} {
+		r := startRacing(1)
+		base, from := r.Docs[0].Version(), len("w001x ")
+		r.operate(0, base, operation.Request{Operations: []op{{Op: "format", From: from, To: from + 5, Set: look{"bold": true}}}})
+		r.operate(1, base, operation.Request{Patches: []operation.Patch{{At: from, Delete: length, Cut: true}}})
+		r.Sync()
+		r.list(r.anySite())
+		clipboard := operation.SliceOf(stored.At(r.Docs[1].Freeze(), base).ForSlices(), "", from, from+length)
+		r.operate(1, r.Docs[1].Version(), operation.Request{Patches: []operation.Patch{{At: r.Sheet(1).Len(), Slice: &clipboard}}})
+		if r.Sync(); len(r.listed(0)) != items {
+			t.Errorf("after a paste of %d characters the items are %+v", length, r.listed(0))
+		}
+	}
+}
+
+// A busy document has hundreds of races a second. If each were read, the checks would never catch up.
+func TestARaceOfEditsThatAreFarApartReadsNothing(t *testing.T) {
+	r := startRacing(1)
+	base, end := r.Docs[0].Version(), r.Sheet(0).Len()
+	r.operate(0, base, operation.Request{Operations: []op{{Op: "format", From: 6, To: 11, Set: look{"bold": true}}}})
+	r.operate(1, base, operation.Request{Patches: []operation.Patch{{At: end - 12, Delete: 6, Cut: true}}})
+	r.Sync()
+	for site, races := range r.races {
+		check := race.NewCheck(r.Docs[site].Freeze())
+		if n := testing.AllocsPerRun(1, func() { check.Add(races[len(races)-1]) }); n > 0 {
+			t.Errorf("site %d allocates %v times", site, n)
+		}
+	}
+}
