@@ -20,6 +20,8 @@ import (
 const (
 	// checkEvery lets the races of a busy document gather, since each check freezes its text.
 	checkEvery = 20 * time.Millisecond
+	// Each check also makes one pass over the text. The next waits so many times as long, up to longestCheck.
+	restsPerPass = 40
 	// longestCheck ends a job between two races.
 	longestCheck = 250 * time.Millisecond
 	// leaveToDecider is well over the time that its list takes to come, and less than a read waits.
@@ -109,6 +111,7 @@ type checked struct {
 	list    text.Edit       // it has no values if there is nothing to list
 	through mesh.Vector     // whose races the job came to
 	costs   []time.Duration // of each of those
+	pass    time.Duration   // what it took before the first
 }
 
 func checkIn(frozen *text.Frozen, races []document.Race, oldest mesh.Vector, resources *document.Resources) checked {
@@ -116,7 +119,7 @@ func checkIn(frozen *text.Frozen, races []document.Race, oldest mesh.Vector, res
 	// Unsound structure must not end the node. It cannot be read either, so there is no list to add to.
 	_ = document.Contain(func() error {
 		check, spent := race.NewCheck(frozen), time.Duration(0)
-		check.Expect(oldest)
+		result.pass, _ = resources.Measure(func() { check.Expect(oldest) })
 		for _, r := range races {
 			if !result.through.Includes(r.After()) {
 				break
@@ -133,7 +136,7 @@ func checkIn(frozen *text.Frozen, races []document.Race, oldest mesh.Vector, res
 }
 
 func (s *Service) finishCheck(x *raceCheck, result checked) {
-	x.inJob, x.nextAt = false, s.now().Add(checkEvery)
+	x.inJob, x.nextAt = false, s.now().Add(min(max(checkEvery, restsPerPass*result.pass), longestCheck))
 	s.Wake()
 	if result.list.Values != nil {
 		if x.list = &result.list; x.foundAt.IsZero() {
