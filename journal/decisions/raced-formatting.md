@@ -28,5 +28,5 @@ A job later compares versions of the text, and what it finds is logged as an edi
 ## Cost
 
 A plain edit compares two vectors. `internal/check/cost` is within its recorded counts.
-A race costs each site one difference of two versions, in a job that starts at most every 20 ms for a document, and counts against the edit's author. A site loads the text for it, even if nobody reads it there.
-A document with over 20,000 open races refuses edits until its checks catch up. This was not timed under load.
+A job makes one pass over the painted leaves, and starts at most every 20 to 250 ms for a document. Only a race whose edits [have met](../bugs/0.4/race-checks.md) then costs a difference of two versions, which counts against the edit's author. A site loads the text for it, even if nobody reads it there.
+A document with over 20,000 open races refuses edits until its checks catch up.

@@ -50,8 +50,10 @@ That last one also runs with both edits taken by nodes of 0.3.1, and only the th
 
 ## What is left
 
-- A cut of one or two words within a line, or of words that the text also has elsewhere, is not followed to a later paste. Nor is a paste that changes them, or words that are deleted and then typed anew, unless the formatting comes after both edits.
+[An independent check](race-checks.md) later mended short cuts, and an item that outlasted a revert.
+
+- A cut of a part of a word, or of words that the text also has elsewhere, is not followed to a later paste. Nor is a paste that changes them, or words that are deleted and then typed anew, unless the formatting comes after both edits.
 - Words that leave their line's end behind leave its style, whoever has seen what. That is not listed, unless the rule for plain edits would have carried it.
-- An item does not know which edits raced. So it outlasts a revert of both, until it is confirmed.
+- An item outlasts a revert of both edits, until it is confirmed, if anyone else has changed the document since.
 - The search for moved words covers the first 1,000 formatted stretches of one race. Rewrites in place have no bound.
 - If all three sites run 0.3 when they apply the two edits, nobody checks. A node of 0.3 also drops the races of a record that it saves.
