@@ -6,7 +6,6 @@ import (
 	goparser "go/parser"
 	"go/token"
 	"go/types"
-	"strings"
 	"testing"
 	"time"
 
@@ -52,7 +51,7 @@ func TestANewRouteNeedsNoHandWrittenType(t *testing.T) {
 	files := derivedFiles(t, append(newServer(t.Context(), newFakeNode(), Options{}).features(), feature{"Billing", []route{added}}))
 
 	for path, declarations := range map[string][]string{
-		"web/src/client/rest.ts": {
+		"web/src/api/rest.ts": {
 			"export interface InvoiceRequest { since: string; }", "export interface InvoiceAnswer { lines: InvoiceLine[]; }",
 			"export interface InvoiceLine { cost?: number; /** whose work it was */ matter_id: string; }",
 		},
@@ -66,11 +65,7 @@ func TestANewRouteNeedsNoHandWrittenType(t *testing.T) {
 			"| **`matter_id`** | string | whose work it was |",
 		},
 	} {
-		for _, declaration := range declarations {
-			if !strings.Contains(strings.Join(strings.Fields(string(files[path])), " "), declaration) {
-				t.Errorf("%s lacks %s", path, declaration)
-			}
-		}
+		wantDeclared(t, files, path, declarations)
 	}
 
 	const use = `

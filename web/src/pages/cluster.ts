@@ -1,13 +1,13 @@
 import type { Client, ClusterView, Usage } from "../client";
 import { pause } from "../client/client";
 import { Link } from "../client/link";
+import { type Child, h, setting } from "../ui/dom";
+import { showPage } from "../ui/frame";
+import type { Visit } from "../ui/visit";
+import { authorName, compact, duration, number, plural, siteName } from "../ui/words";
 import { drawChart } from "./chart";
-import type { Visit } from "./connect";
-import { type Child, h, setting } from "./dom";
 import { faultButtons } from "./faults";
-import { showPage } from "./frame";
 import { condition, drawSites, linkFrom, listWaits, siteColour, type Views } from "./sites";
-import { authorName, compact, duration, number, plural, siteName } from "./words";
 
 const periodMs = 1000;
 const lagSamples = 120;
