@@ -20,6 +20,8 @@ import (
 const (
 	// checkEvery lets the races of a busy document gather, since each check freezes its text.
 	checkEvery = 20 * time.Millisecond
+	// Each check also makes one pass over the text. The next waits so many times as long, up to longestCheck.
+	restsPerPass = 40
 	// longestCheck ends a job between two races.
 	longestCheck = 250 * time.Millisecond
 	// leaveToDecider is well over the time that its list takes to come, and less than a read waits.
@@ -78,7 +80,7 @@ func (s *Service) advanceCheck(x *raceCheck) (done bool) {
 		t, err = s.state.Docs.TextForBase(d, d.OldestRaced().Join(t.Watermark()))
 	}
 	if t != nil {
-		s.startCheck(x, d.Races(), t.Freeze())
+		s.startCheck(x, d, t.Freeze())
 	}
 	return err != nil // A read that waits for them will ask again.
 }
@@ -87,12 +89,12 @@ func (s *Service) mayList(x *raceCheck) bool {
 	return s.mayDecide() || s.config.Log.Writable() && s.now().Since(x.foundAt) >= leaveToDecider
 }
 
-func (s *Service) startCheck(x *raceCheck, races []document.Race, frozen *text.Frozen) {
+func (s *Service) startCheck(x *raceCheck, d *document.Document, frozen *text.Frozen) {
 	x.inJob, x.atLeast = true, nil
-	state, resources := s.state, s.config.Resources
+	state, resources, races, oldest := s.state, s.config.Resources, d.Races(), d.OldestRaced()
 	s.config.Start(job.Compute, func() job.Result {
 		defer frozen.Release()
-		result := checkIn(frozen, races, resources)
+		result := checkIn(frozen, races, oldest, resources)
 		return job.Result{Then: func() {
 			for i, cost := range result.costs {
 				resources.Charge(races[i].Payer, cost, s.now())
@@ -109,13 +111,15 @@ type checked struct {
 	list    text.Edit       // it has no values if there is nothing to list
 	through mesh.Vector     // whose races the job came to
 	costs   []time.Duration // of each of those
+	pass    time.Duration   // what it took before the first
 }
 
-func checkIn(frozen *text.Frozen, races []document.Race, resources *document.Resources) checked {
+func checkIn(frozen *text.Frozen, races []document.Race, oldest mesh.Vector, resources *document.Resources) checked {
 	result := checked{list: text.Edit{Base: frozen.Version()}, through: frozen.Version()}
 	// Unsound structure must not end the node. It cannot be read either, so there is no list to add to.
 	_ = document.Contain(func() error {
 		check, spent := race.NewCheck(frozen), time.Duration(0)
+		result.pass, _ = resources.Measure(func() { check.Expect(oldest) })
 		for _, r := range races {
 			if !result.through.Includes(r.After()) {
 				break
@@ -132,7 +136,7 @@ func checkIn(frozen *text.Frozen, races []document.Race, resources *document.Res
 }
 
 func (s *Service) finishCheck(x *raceCheck, result checked) {
-	x.inJob, x.nextAt = false, s.now().Add(checkEvery)
+	x.inJob, x.nextAt = false, s.now().Add(min(max(checkEvery, restsPerPass*result.pass), longestCheck))
 	s.Wake()
 	if result.list.Values != nil {
 		if x.list = &result.list; x.foundAt.IsZero() {
