@@ -38,8 +38,9 @@ func TestARevertTakesBackTwoTablesThatWereMadeOfOneLineAtOnce(t *testing.T) {
 	t.Parallel()
 	r := startQuickSites(t).of(t)[0]
 	const table = `"operations":[{"op":"make_table","from":0,"to":5,"columns":1}]`
+	const centre = `{"op":"paragraph","from":0,"to":0,"set":{"align":"center"}}`
 	for i := range 12 {
-		d := r.newCap(fmt.Sprint("tables-", i), []string{"", `{"op":"paragraph","from":0,"to":0,"set":{"align":"center"}}`}[i%2])
+		d := r.newCap(fmt.Sprint("tables-", i), []string{"", centre}[i%2])
 		lines := func() string {
 			return encoded(decoded[struct{ Paragraphs, Tables any }](d.want("GET "+d.path+"/structure?fresh=true", "", 200)))
 		}

@@ -280,12 +280,14 @@ func TestFormattingThatRacedWithTheCutOfOneWordIsListedOnceThatIsPasted(t *testi
 	for length, items := range map[int]int{len("w002x"): 1, len("w002x "): 1, len("w002"): 0} {
 		r := startRacing(1)
 		base, from := r.Docs[0].Version(), len("w001x ")
-		r.operate(0, base, operation.Request{Operations: []op{{Op: "format", From: from, To: from + 5, Set: look{"bold": true}}}})
+		format := op{Op: "format", From: from, To: from + 5, Set: look{"bold": true}}
+		r.operate(0, base, operation.Request{Operations: []op{format}})
 		r.operate(1, base, operation.Request{Patches: []operation.Patch{{At: from, Delete: length, Cut: true}}})
 		r.Sync()
 		r.list(r.anySite())
 		clipboard := operation.SliceOf(stored.At(r.Docs[1].Freeze(), base).ForSlices(), "", from, from+length)
-		r.operate(1, r.Docs[1].Version(), operation.Request{Patches: []operation.Patch{{At: r.Sheet(1).Len(), Slice: &clipboard}}})
+		paste := operation.Patch{At: r.Sheet(1).Len(), Slice: &clipboard}
+		r.operate(1, r.Docs[1].Version(), operation.Request{Patches: []operation.Patch{paste}})
 		if r.Sync(); len(r.listed(0)) != items {
 			t.Errorf("after a paste of %d characters the items are %+v", length, r.listed(0))
 		}
