@@ -53,6 +53,7 @@ Each is a record of one build. The fixes that it led to stand, but its figures a
 
 - [The core and format 13](check-of-record.md): a record under faults, and disks from a forgotten history.
 - [Restores and drills](check-of-drills.md): a search over mixes of disks, and a leak that a fix had caused.
+- [Copies set aside](check-of-copies-set-aside.md): starved clusters lost none of 31,584 acknowledged edits.
 - [Downloads, model calls and rights](check-of-outside.md): cuts behind a proxy, and two undercharges that a fix had caused.
 - [Word files](check-of-counsel.md): deals on real files, and accepted notes that went out empty.
 - [The page](check-of-the-screens.md): presses, printouts and being shut out.
