@@ -102,7 +102,7 @@ func (o opened) wantSameOnceAccepted(when string) {
 	o.Helper()
 	imported, err := Import(o.Context(), o.editionAt(0, Outgoing), false, unlimited)
 	o.want("the error", err, nil)
-	inFile := opened{TB: o.TB, sites: start(imported.edit())}
+	inFile := opened{TB: o.TB, sites: start(importEdit(imported))}
 	inFile.decideAll(review.Accepted)
 	o.decideAll(review.Accepted)
 	if here, there := o.appearance(), inFile.appearance(); here != there {

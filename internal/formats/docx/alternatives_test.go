@@ -82,10 +82,9 @@ func TestParagraphsAndRowsInSeveralFormsAreInTheTextOnce(t *testing.T) {
 func TestAnEarlierImportWithWordsInSeveralFormsGoesOutWithoutChanges(t *testing.T) {
 	never := plain("never ")
 	for _, body := range []string{para(plain("Fees are "), alternatives("w14", never, never)), alternatives("w14", para(never), para(never))} {
-		file, im := bodyFile(body+para(plain("End."))), newImporter(context.Background(), false, unlimited)
-		im.formsAreObjects = true
-		imported, _ := im.run(file)
-		n := &talks{opened: opened{TB: t, sites: start(imported.edit())}, theirs: file}
+		file := bodyFile(body + para(plain("End.")))
+		imported, _ := importFile(context.Background(), file, Options{FormsAreObjects: true}, unlimited, hashSources)
+		n := &talks{opened: opened{TB: t, sites: start(importEdit(imported))}, theirs: file}
 		n.want("whether anything is tracked", strings.Contains(partsOf(t, n.send())[mainPart], "author="), false)
 		n.want("what is new if that comes back", n.receive(n.sent), ReplyCounts{})
 		n.want("what is new if they change those words", n.receive(bodyFile(strings.ReplaceAll(body, "never", "always")+para(plain("End.")))).Suggestions, 1)

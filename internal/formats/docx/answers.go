@@ -21,8 +21,8 @@ var (
 )
 
 // CheckAnswers refuses a file that does not seem to be a reply to one that was sent with a mark.
-func (r *Reading) CheckAnswers(sent *Reading, mark Mark, doc Document) error {
-	marks, earlier := r.marks(), sent.marks()
+func CheckAnswers(r, sent *Reading, mark Mark, doc Document) error {
+	marks, earlier := r.Marks(), sent.Marks()
 	isGained := func(m Mark) bool { return !slices.ContainsFunc(earlier, m.hasDocumentOf) }
 	switch {
 	case slices.ContainsFunc(r.comments, hasInternalRemark):
@@ -40,12 +40,9 @@ func (r *Reading) CheckAnswers(sent *Reading, mark Mark, doc Document) error {
 // IsAsWritten reports whether this product wrote the file, for either side, and no editor has saved it since.
 func (r *Reading) IsAsWritten() bool { return r.IsCopy(r.main) }
 
-// Marks gives those that the file still has.
-func (r *Reading) Marks() []Mark { return r.marks() }
-
 func (r *Reading) hasMarkOf(sent *Reading, mark Mark) bool {
-	earlier := sent.marks()
-	return slices.ContainsFunc(r.marks(), func(m Mark) bool {
+	earlier := sent.Marks()
+	return slices.ContainsFunc(r.Marks(), func(m Mark) bool {
 		isTheirNextTurn := slices.ContainsFunc(earlier, m.hasDocumentOf) && !slices.Contains(earlier, m) // They use this product too, and the first draft was theirs.
 		return mark.hasDocumentOf(m) || isTheirNextTurn
 	})

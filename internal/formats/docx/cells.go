@@ -198,7 +198,7 @@ func trackedRows(alterations []*alteration) map[uint64]tracking {
 
 // laterTracking is that of a row or a cell which the changes of a negotiation insert or delete whole.
 func (e *exporter) laterTracking(b *grid.Block) tracking {
-	isOurs := func(by *revision) bool { return e.turn != nil && by == e.turn.as }
+	isOurs := func(by *revision) bool { return e.turn != nil && by == e.turn.ours() }
 	isLater := e.turn != nil && (b.Kind == grid.Cell || e.doc.Definition(b.Def)[keyTracked] == "") // A row may have gained a cell of ours, or lost all that stay.
 	goesIf := func(accepts func(*revision) bool) bool {
 		return (b.Kind == grid.Row || b.Kind == grid.Cell) && e.holdsOnly(b, func(t tracking) bool {

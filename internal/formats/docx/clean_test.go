@@ -271,7 +271,7 @@ func TestMarkedNamesGoOutAsTheyCame(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	o := opened{TB: t, sites: start(imported.edit())}
+	o := opened{TB: t, sites: start(importEdit(imported))}
 	o.want("author", o.at(0).Suggestions[0].Author, text.Author{Name: "Ann [Word]"})
 	o.replace("It", "Rent")
 	o.wantInExport(false, map[string]bool{`w:author="Ann"`: true})

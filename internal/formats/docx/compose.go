@@ -78,7 +78,7 @@ type event struct {
 const rankCommentEnd, rankCommentStart = -1, 1
 
 // compose returns the paragraphs to write. With no remarks, it leaves out the file's own comments too.
-func (w *weave) compose(remarks []*remark, isClean bool, turn *sending) []line {
+func (w *weave) compose(remarks []*remark, isClean bool, turn negotiator) []line {
 	lines := w.lines(w.placeComments(w.events(), remarks))
 	dropComments(lines, remarks)
 	if turn != nil {

@@ -82,10 +82,10 @@ func open(t testing.TB, file []byte) opened {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return opened{t, start(imported.edit()), imported.Report, checkFile(partsOf(t, file), false) != nil}
+	return opened{t, start(importEdit(imported)), imported.Report, checkFile(partsOf(t, file), false) != nil}
 }
 
-func (im *Imported) edit() text.Edit {
+func importEdit(im *Imported) text.Edit {
 	return text.Edit{Patches: []text.Patch{{Insert: im.Text}}, Pins: im.Pins, Values: im.Values}
 }
 

@@ -169,7 +169,7 @@ func FuzzArchive(f *testing.F) {
 	f.Add([]byte(readFile(f, "testdata/docxodus-xref-footnotes.docx")))
 	f.Fuzz(func(t *testing.T, file []byte) {
 		if imported, err := Import(context.Background(), file, false, unlimited); err == nil {
-			opened{TB: t, sites: start(imported.edit())}.exportAt(0, true)
+			opened{TB: t, sites: start(importEdit(imported))}.exportAt(0, true)
 		}
 	})
 }
@@ -193,7 +193,7 @@ func TestMemoryForReadingPartsIsCounted(t *testing.T) {
 			return nil
 		})
 		if err == nil {
-			reserved = min(reserved, vocab.PackageBytes(start(imported.edit()).Open(0).Sheet, ""))
+			reserved = min(reserved, vocab.PackageBytes(start(importEdit(imported)).Open(0).Sheet, ""))
 		}
 		if reserved < 10<<20 {
 			t.Errorf("%s: only %d bytes were counted", name, reserved)
@@ -339,7 +339,7 @@ func TestManyThingsAtOnePlaceDoNotMultiplyTheWork(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			opened{TB: t, sites: start(imported.edit())}.editionAt(0, Outgoing)
+			opened{TB: t, sites: start(importEdit(imported))}.editionAt(0, Outgoing)
 			runtime.ReadMemStats(&after)
 			return after.TotalAlloc - before.TotalAlloc
 		}

@@ -21,7 +21,7 @@ import (
 func (e *exporter) negotiatedNote(xml string, mark noteMark) string {
 	xml = e.withTheirChanges(xml, mark.content)
 	if mark.theirs != nil {
-		xml = e.trackedAgainst(xml, mark.theirs, e.turn.as)
+		xml = e.trackedAgainst(xml, mark.theirs, e.turn.ours())
 	}
 	if mark.inserted != nil && mark.inserted.isLater {
 		xml = e.trackedAgainst(xml, noPart, mark.inserted)
@@ -99,7 +99,7 @@ func (e *exporter) trackedAgainst(xml string, theirs *part, by *revision) string
 	old, new := theirs.draft().view(isProposed), draftOfStory(s.Pieces, s.Fields).view(isProposed)
 	var patches []story.Patch
 	hunks := collate.Compare(old.Text, new.Text, new.insertions()...)
-	if theirs == noPart && e.turn != nil && by == e.turn.as { // We have moved the note. Their undecided words stay theirs, and go with its mark.
+	if theirs == noPart && e.turn != nil && by == e.turn.ours() { // We have moved the note. Their undecided words stay theirs, and go with its mark.
 		hunks = nil
 		for a, words := range new.within(collate.Span{To: len(new.Words) - 1}) {
 			if a.inserted == nil {

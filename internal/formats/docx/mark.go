@@ -28,8 +28,8 @@ func (f file) propertiesPart() string {
 	return file{related: related}.part(customProperties)
 }
 
-// marks gives none if the properties cannot be read.
-func (f file) marks() (marks []Mark) {
+// Marks gives none if the properties cannot be read.
+func (f file) Marks() (marks []Mark) {
 	_ = f.Each(f.propertiesPart(), func(n *ooxml.Node) {
 		for value := range n.Children() {
 			if document, isMark := strings.CutPrefix(n.Attr("name"), markPrefix); isMark && value.Name != "" && len(marks) < mostMarks {
@@ -44,12 +44,12 @@ const mostMarks = 1000
 
 // MarksOf gives those that a file still has, and reads no more of it. It has the errors of Import.
 func MarksOf(ctx context.Context, bytes []byte, reserve Reserve) ([]Mark, error) {
-	im := newImporter(ctx, false, reserve)
+	im := newImporter(ctx, Options{}, reserve)
 	f, err := openFile(bytes, im.afford)
 	if err != nil {
 		return nil, im.explain(err)
 	}
-	return f.marks(), im.refusal
+	return f.Marks(), im.refusal
 }
 
 // setMark replaces the document's earlier one and that of the firm's copy, or else all the properties. An empty one is not written.

@@ -29,7 +29,7 @@ import (
 func openOldImport(t *testing.T) opened { return openStored(t, "testdata/imported-in-format-8.gob") }
 
 func openStored(t *testing.T, path string) opened {
-	return opened{TB: t, sites: start(readStored(t, path).edit())}
+	return opened{TB: t, sites: start(importEdit(readStored(t, path)))}
 }
 
 func readStored(t *testing.T, path string) *Imported {

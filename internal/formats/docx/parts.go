@@ -61,7 +61,7 @@ func (e *exporter) noteMarks() (marks map[[2]string][]noteMark, err error) {
 			kind, reference := p.kind, ooxml.Scan(p.item[keyXML], "w:").Next()
 			mark := noteMark{tracking: p.tracking, content: cmp.Or(e.doc.Sheet.Content(p.note), e.weave.Content(p.note)), values: valuesIn(e.doc, p.note)}
 			if e.turn != nil {
-				mark.theirs = e.turn.theirNotes[p.note]
+				mark.theirs = e.turn.theirNote(p.note)
 			}
 			if p.item[vocab.CopyKey] != "" || p.item[vocab.MadeKey] != "" {
 				if _, isKnown := last[kind]; !isKnown {

@@ -14,12 +14,12 @@ import (
 func TestOfTwoImportsThatWereBothKeptOneHasTheStructure(t *testing.T) {
 	const large, small = "testdata/imported-in-format-11.gob", "testdata/imported-in-format-8.gob"
 	for _, paths := range [][2]string{{large, small}, {small, large}, {large, large}} {
-		o, lost := opened{TB: t, sites: start(text.Edit{})}, readStored(t, paths[1]).edit()
+		o, lost := opened{TB: t, sites: start(text.Edit{})}, importEdit(readStored(t, paths[1]))
 		comment := review.Comment{Range: review.Range{To: 3}, Remark: review.Remark{
 			ID: review.ImportedCommentPrefix + "1", Author: text.Author{Name: "bob"}, Text: "Too late.", Extra: inBody + "7",
 		}}
 		lost.Pins = append(lost.Pins, comment.Pins()...)
-		o.log(0, readStored(t, paths[0]).edit())
+		o.log(0, importEdit(readStored(t, paths[0])))
 		o.log(1, lost)
 		for _, when := range []string{"before the conversion", "after it"} {
 			t.Log(paths, when)

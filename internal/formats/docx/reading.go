@@ -35,7 +35,12 @@ type Reading struct {
 
 // Read has the errors of Import.
 func Read(ctx context.Context, bytes []byte, reserve Reserve) (*Reading, error) {
-	return newImporter(ctx, false, reserve).reading(bytes)
+	return readWith(ctx, bytes, Options{}, reserve)
+}
+
+// readWith is Read with options.
+func readWith(ctx context.Context, bytes []byte, o Options, reserve Reserve) (*Reading, error) {
+	return newImporter(ctx, o, reserve).reading(bytes)
 }
 
 func (im *importer) reading(bytes []byte) (*Reading, error) {
@@ -46,9 +51,7 @@ func (im *importer) reading(bytes []byte) (*Reading, error) {
 	vocab.AddCatalog(im.plan, "", im.catalog.catalog)
 	r := &Reading{file: im.file, root: body.origin.prologue, lines: im.linesOf(body), notes: im.notes, notesParts: map[string]*writtenNotes{}, comments: comments.threads(), authors: im.authors, exported: im.exported}
 	r.withFormsAsObjects = func() (*Reading, error) {
-		again := newImporter(im.ctx, false, im.reserve)
-		again.formsAreObjects = true
-		return again.reading(bytes)
+		return readWith(im.ctx, bytes, Options{FormsAreObjects: true}, im.reserve)
 	}
 	r.surveyor, r.lastOwnTie = newSurveyor(im, bytes), im.lastOwnTie
 	r.doc, r.lastSection = read.Open(im.plan.Sheet), body.lastSection

@@ -176,8 +176,11 @@ func (r *receiver) theirNames() []string {
 	return slices.DeleteFunc(r.theirFile.Authors(), func(name string) bool { return isOurs[name] || r.isOurs(name) })
 }
 
-func (r *receiver) isOurs(author string) bool {
-	return slices.ContainsFunc(r.OurNames, func(name string) bool { return SameName(name, author) })
+func (r *receiver) isOurs(author string) bool { return isAmong(r.OurNames, author) }
+
+// isAmong reports whether a reader would take an author for one of some names.
+func isAmong(names []string, author string) bool {
+	return slices.ContainsFunc(names, func(name string) bool { return SameName(name, author) })
 }
 
 // SameName reports whether a reader would take two authors for one, in a file or in our lists.

@@ -19,7 +19,7 @@ type surveyor struct {
 }
 
 func newSurveyor(first *importer, bytes []byte) *surveyor {
-	s := &surveyor{importer: newImporter(first.ctx, false, first.reserve)}
+	s := &surveyor{importer: newImporter(first.ctx, Options{}, first.reserve)}
 	s.survey = survey.File{Styles: first.catalog.forStories(), Stored: s.stored, Afford: s.afford}
 	s.body = sync.OnceValues(func() (body *survey.Text, _ error) {
 		err := problem.Surviving(func() (err error) {
@@ -36,12 +36,13 @@ func newSurveyor(first *importer, bytes []byte) *surveyor {
 
 // beginSurvey looks for the differences that no suggestion can take over, while its caller looks for the others. The caller must wait for it.
 func (r *receiver) beginSurvey() (wait func() ([]*survey.Difference, error)) {
-	return beside(r.surveyBoth)
+	return beside(func() ([]*survey.Difference, error) { return surveyBoth(r.sentFile, r.theirFile, r.isOurs) })
 }
 
-func (r *receiver) surveyBoth() ([]*survey.Difference, error) {
-	ours, theirs := r.sentFile.surveyor, r.theirFile.surveyor
-	ours.survey.IsOurs = r.isOurs
+// surveyBoth lists the differences between a file that was sent and the one that came back.
+func surveyBoth(sentFile, theirFile *Reading, isOurs func(author string) bool) ([]*survey.Difference, error) {
+	ours, theirs := sentFile.surveyor, theirFile.surveyor
+	ours.survey.IsOurs = isOurs
 	go theirs.body()
 	old, err := ours.body()
 	new, failure := theirs.body()
@@ -49,7 +50,7 @@ func (r *receiver) surveyBoth() ([]*survey.Difference, error) {
 		return nil, err
 	}
 	differences, isCompared := survey.Compare(old, new), map[[2]string]bool{{}: true}
-	for sent, returned := range pairHeaders(r.sentFile.headers, r.theirFile.headers) {
+	for sent, returned := range pairHeaders(sentFile.headers, theirFile.headers) {
 		if pair := [2]string{sent.target, returned.target}; !sent.isSpare && !isCompared[pair] {
 			old, err := ours.survey.Part(sent.kind, sent.target)
 			new, failure := theirs.survey.Part(sent.kind, returned.target)

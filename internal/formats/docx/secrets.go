@@ -45,7 +45,7 @@ func (s secrets) mark() Mark {
 }
 
 func (f file) markedSecrets() (s secrets) {
-	for _, m := range f.marks() {
+	for _, m := range f.Marks() {
 		for i, name := range secretNames {
 			s |= secrets(1 << i).when(m.Document == ownCopy && strings.Contains(m.Turn, name))
 		}
@@ -91,7 +91,7 @@ func (e *exporter) markEdition() error {
 	case e.edition == Internal || e.clean:
 		return nil
 	case e.turn != nil:
-		return e.file.setMark(e.turn.Mark, !e.secrets.has(ourDraft))
+		return e.file.setMark(e.turn.turnMark(), !e.secrets.has(ourDraft))
 	case was != 0 || e.secrets.has(ourDraft) && e.file.propertiesPart() != "":
 		return e.file.setMark(Mark{}, !e.secrets.has(ourDraft))
 	}
@@ -105,7 +105,7 @@ func (e *exporter) keepsHidden(content sheet.Props) bool {
 		e.secrets |= ourHidden.when(isHiddenHere)
 		return true
 	}
-	return !e.clean && !isHiddenHere && (!e.secrets.has(ourHidden) || e.turn != nil && e.turn.Theirs != nil)
+	return !e.clean && !isHiddenHere && (!e.secrets.has(ourHidden) || e.turn != nil && e.turn.isAnswer())
 }
 
 // importedHidden gives the stretches of hidden words that a document's file came with.

@@ -84,7 +84,7 @@ func (n *talks) refusalOf(file []byte) error {
 	doc.ImportIsOurs = n.importIsOurs
 	sent, _ := n.read(n.sent)
 	returned, _ := n.read(file)
-	return returned.CheckAnswers(sent, Mark{Document: "D"}, doc)
+	return CheckAnswers(returned, sent, Mark{Document: "D"}, doc)
 }
 
 func withoutMark(t testing.TB, file []byte) []byte {

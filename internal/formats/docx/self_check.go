@@ -40,9 +40,7 @@ func CheckTurn(ctx context.Context, file []byte, agreed *sheet.Sheet, turn Turn,
 	})
 	defer wanted() // It must not outlast the memory that it was given.
 	var ours, theirs gist
-	im := newImporter(ctx, false, reserve)
-	im.formsAreObjects = sent.formsAreObjects
-	written, err := im.reading(file)
+	written, err := readWith(ctx, file, Options{FormsAreObjects: sent.formsAreObjects}, reserve)
 	if err == nil {
 		d, isOurs := written.draft(alphabet{}, countsNone), func(author string) bool { return author == turn.As }
 		theirWay := beside(func() (gist, error) {

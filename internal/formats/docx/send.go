@@ -39,6 +39,14 @@ type sending struct {
 	theirNotes  map[sheet.ID]*part        // by our notes, those that theirs have been found to be
 }
 
+// With track, trackHeaders, withTheirSpan and previewPart, these make it the exporter's negotiator.
+
+func (s *sending) use(e *exporter)             { s.exporter = e }
+func (s *sending) ours() *revision             { return s.as }
+func (s *sending) turnMark() Mark              { return s.Mark }
+func (s *sending) isAnswer() bool              { return s.Theirs != nil }
+func (s *sending) theirNote(id sheet.ID) *part { return s.theirNotes[id] }
+
 // ImportedFile is the one from which a document came, or nil.
 func ImportedFile(s *sheet.Sheet) ([]byte, error) {
 	if !vocab.OpenCatalog(s).IsImported() {

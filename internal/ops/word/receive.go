@@ -75,7 +75,7 @@ func (o *Ops) receiveHere(ctx context.Context, q Receiving) (Received, error) {
 			theirs, err := returned()
 			ours, failure := sent()
 			if err = cmp.Or(err, failure); err == nil && !q.Force {
-				if err = theirs.CheckAnswers(ours, turn.Mark, doc); err == nil && !isRepeat {
+				if err = docx.CheckAnswers(theirs, ours, turn.Mark, doc); err == nil && !isRepeat {
 					err = s.checkNotOurs(ctx, q, theirs, doc)
 				}
 			}
