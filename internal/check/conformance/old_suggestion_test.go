@@ -70,7 +70,7 @@ func TestAnOldSuggestionConflictsOnlyWithAnotherAuthorsEdits(t *testing.T) {
 // The planted build imports and accepts as format 8 did, with no ranks and no edges.
 func TestChangesOfFormat8KeepTheirOrderThoughEarlierAcceptsLeftNoTrace(t *testing.T) {
 	build := labtest.PlantAll(t,
-		labtest.Change{File: "formats/docx/suggestions.go", From: "rank(s, group, i+1)\n", To: "_ = i\n"},
+		labtest.Change{File: "formats/docx/internal/reading/suggestions.go", From: "Rank(s, group, i+1)\n", To: "_ = i\n"},
 		labtest.Change{File: "core/review/rank.go", From: " || s.hasMargins || s.Guards[0].Tracked != nil", To: " || s.hasMargins"},
 		labtest.Change{File: "core/review/decision.go", From: "\tdecision.Pins = append(decision.Pins, s.edgesAtAcceptance(decision.Patches)...)\n"})
 	_, n, _ := start(t, lab.Config{Binary: build(t), Delays: &lab.Delays{}})

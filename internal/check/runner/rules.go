@@ -103,7 +103,7 @@ func declaredNeed(name string, usual need) need {
 var startsNodes = regexp.MustCompile(`/internal/lab(/|$)|^os/exec$`)
 
 var (
-	pure    = regexp.MustCompile(`^internal/(core/|check/model|check/sim$|prose$|ooxml|formats/docx$)`)
+	pure    = regexp.MustCompile(`^internal/(core/|check/model|check/sim$|prose$|ooxml|formats/docx($|/))`)
 	notPure = regexp.MustCompile(`^internal/core/(capacity|chunk)$`)
 )
 

@@ -12,6 +12,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/structure/operation"
 	"quillmesh.dev/quillmesh/internal/core/structure/property"
 	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/formats/docx/internal/writing"
 )
 
 var acceptances = flag.Uint64("acceptances", 4, "rounds of suggestions that are accepted in each file, and in its export")
@@ -48,7 +49,7 @@ func (o opened) appearance() string {
 				all.WriteString(" ¶" + key + "=" + value)
 			}
 		}
-		all.WriteString(strings.Repeat("|", len(rowsOf(p))) + "\n")
+		all.WriteString(strings.Repeat("|", len(writing.RowsOf(p))) + "\n")
 	}
 	return all.String()
 }
@@ -78,7 +79,7 @@ func (o opened) suggestAmongEdits(r *rand.Rand) {
 		if s.Outdated || s.Span().From <= end {
 			return false
 		}
-		_, _, fits := ownAlterations(o.Open(0), s)
+		_, _, fits := writing.OwnAlterations(o.Open(0), s)
 		end = s.Span().To
 		return fits
 	})

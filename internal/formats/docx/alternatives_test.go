@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
+	"quillmesh.dev/quillmesh/internal/formats/docx/internal/reading"
+	"quillmesh.dev/quillmesh/internal/formats/docx/internal/writing"
 )
 
 // allWords are those that a reviewer is given of a file's body, objects, notes and headers.
@@ -14,18 +16,18 @@ func (n *talks) allWords(file []byte) string {
 	r, err := n.read(file)
 	n.want("the error", err, nil)
 	var words strings.Builder
-	for _, l := range r.lines {
-		for _, p := range l.pieces {
-			if p.isShown() && !p.isUnseen {
-				words.WriteString(p.text + p.item[vocab.TextKey])
+	for _, l := range r.Lines {
+		for _, p := range l.Pieces {
+			if p.IsShown() && !p.IsUnseen {
+				words.WriteString(p.Text + p.Item[vocab.TextKey])
 			}
-			if vocab.IsNote(p.kind) {
-				words.WriteString(r.noteOf(&p).wordsWith(""))
+			if vocab.IsNote(p.Kind) {
+				words.WriteString(r.NoteOf(&p).WordsWith(""))
 			}
 		}
 	}
-	for _, h := range r.headers {
-		words.WriteString(h.wordsWith(""))
+	for _, h := range r.Headers {
+		words.WriteString(h.WordsWith(""))
 	}
 	return words.String()
 }
@@ -83,7 +85,7 @@ func TestAnEarlierImportWithWordsInSeveralFormsGoesOutWithoutChanges(t *testing.
 	never := plain("never ")
 	for _, body := range []string{para(plain("Fees are "), alternatives("w14", never, never)), alternatives("w14", para(never), para(never))} {
 		file := bodyFile(body + para(plain("End.")))
-		imported, _ := importFile(context.Background(), file, Options{FormsAreObjects: true}, unlimited, hashSources)
+		imported, _ := reading.ImportFile(context.Background(), file, reading.Options{FormsAreObjects: true}, unlimited, writing.HashSources)
 		n := &talks{opened: opened{TB: t, sites: start(importEdit(imported))}, theirs: file}
 		n.want("whether anything is tracked", strings.Contains(partsOf(t, n.send())[mainPart], "author="), false)
 		n.want("what is new if that comes back", n.receive(n.sent), ReplyCounts{})

@@ -13,6 +13,9 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/formats/docx/internal/markup"
+	"quillmesh.dev/quillmesh/internal/formats/docx/internal/reading"
+	"quillmesh.dev/quillmesh/internal/formats/docx/internal/writing"
 )
 
 // A markedFile has a word of its own in every place that can hold one.
@@ -55,7 +58,7 @@ func relationship(id, kind, target string) string {
 	if strings.Contains(target, ":") {
 		mode = ` TargetMode="External"`
 	}
-	return `<Relationship Id="` + id + `" Type="` + officeRelationship + kind + `" Target="` + target + `"` + mode + "/>"
+	return `<Relationship Id="` + id + `" Type="` + markup.OfficeRelationship + kind + `" Target="` + target + `"` + mode + "/>"
 }
 
 // relate adds a part, unless the target is an address.
@@ -132,7 +135,7 @@ func newMarkedFile(t testing.TB, clauses int) (*markedFile, []byte) {
 	delete(f.parts, "notes")
 	delete(f.parts, "comments")
 	maps.Copy(f.parts, map[string]string{
-		contentTypes:                   partsOf(t, blankFile())[contentTypes],
+		markup.ContentTypes:            partsOf(t, writing.BlankFile())[markup.ContentTypes],
 		mainPart:                       root("document", "<w:body>"+body+"</w:body>"),
 		"word/_rels/document.xml.rels": relationships(f.related),
 		"word/_rels/settings.xml.rels": relationships(relationship("t", "attachedTemplate", "file:///"+f.word(private))),
@@ -276,7 +279,7 @@ func TestMarkedNamesGoOutAsTheyCame(t *testing.T) {
 	o.replace("It", "Rent")
 	o.wantInExport(false, map[string]bool{`w:author="Ann"`: true})
 	o.replace("is due", "was paid") // The suggestion is outdated, and goes out as a comment.
-	o.wantInExport(false, map[string]bool{`w:author="Ann"`: true, fromFile: false})
+	o.wantInExport(false, map[string]bool{`w:author="Ann"`: true, reading.FromFile: false})
 }
 
 // A program that compares two texts may cut the same deletion in any of these ways.
@@ -344,7 +347,7 @@ func TestACleanExportHasNothingThatNoReviewerCouldRead(t *testing.T) {
 	body := unseen() + para(plain(f.word(public)), objects) +
 		"<w:tbl><w:tr><w:tc>" + unseen() + para(plain(f.word(public))) + "</w:tc></w:tr></w:tbl>" +
 		"<w:sdt><w:sdtContent>" + unseen() + "</w:sdtContent></w:sdt>" + para(plain("End.")) + unseen()
-	parts := partsOf(t, blankFile())
+	parts := partsOf(t, writing.BlankFile())
 	maps.Copy(parts, f.parts)
 	parts[mainPart], parts["word/_rels/document.xml.rels"] = "<w:document"+markedNamespaces+"><w:body>"+body+"</w:body></w:document>", relationships(f.related)
 	o := open(t, zipOf(parts))
@@ -431,10 +434,10 @@ func TestACleanExportHasOnlyThePictureThatWordShows(t *testing.T) {
 	}
 	object := `<mc:AlternateContent xmlns:mc="mc:"><mc:Choice>` + picture("new.png", &f.public) +
 		"</mc:Choice><mc:Fallback>" + picture("old.png", &f.private) + "</mc:Fallback></mc:AlternateContent>"
-	parts := partsOf(t, blankFile())
+	parts := partsOf(t, writing.BlankFile())
 	maps.Copy(parts, f.parts)
 	parts[mainPart] = "<w:document" + markedNamespaces + "><w:body>" + para(plain("One"), "<w:r>"+object+"</w:r>") + "</w:body></w:document>"
-	parts["word/_rels/document.xml.rels"] = "<Relationships" + declareRelations + ">" + f.related + "</Relationships>"
+	parts["word/_rels/document.xml.rels"] = "<Relationships" + markup.DeclareRelations + ">" + f.related + "</Relationships>"
 	o := open(t, zipOf(parts))
 	o.wantInExport(false, map[string]bool{f.public[0]: true, f.private[0]: true})
 	o.wantInExport(true, map[string]bool{f.public[0]: true, f.private[0]: false, "old.png": false})

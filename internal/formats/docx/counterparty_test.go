@@ -14,6 +14,8 @@ import (
 	"strings"
 	"testing"
 
+	"quillmesh.dev/quillmesh/internal/formats/docx/internal/markup"
+	"quillmesh.dev/quillmesh/internal/formats/docx/internal/writing"
 	"quillmesh.dev/quillmesh/internal/ooxml"
 	"quillmesh.dev/quillmesh/internal/ooxml/story"
 )
@@ -64,7 +66,7 @@ func (c *counterparty) change(part string, fits func(n, parent *ooxml.Node) bool
 		if parent != nil && fits(n, parent) {
 			places = append(places, place{n, parent, at})
 		}
-		isTracked := strings.Contains(elementsOf(n.Child("trPr"), nil).String()+elementsOf(n.Child("tcPr"), nil).String(), "author=")
+		isTracked := strings.Contains(markup.ElementsOf(n.Child("trPr"), nil).String()+markup.ElementsOf(n.Child("tcPr"), nil).String(), "author=")
 		if at += len(n.Tag); n.Name == "r" || story.IsDeletion(n.Name) || isTracked || strings.Contains(n.Name, ":") {
 			return
 		}
@@ -83,7 +85,7 @@ func runOf(rPr *ooxml.Node, element, words string) string {
 	if words == "" {
 		return ""
 	}
-	return "<w:r>" + wrapped("rPr", untracked(rPr)) + string(appendElement(nil, element, words)) + "</w:r>"
+	return "<w:r>" + wrapped("rPr", writing.Untracked(rPr)) + string(writing.AppendElement(nil, element, words)) + "</w:r>"
 }
 
 var (
@@ -92,7 +94,7 @@ var (
 )
 
 func isPlainRun(n, parent *ooxml.Node) bool {
-	return n.Name == "r" && (parent.Name == "p" || parent.Name == "ins") && len(elementsOf(n, nil).nodes) == 1+oneIf(n.Child("rPr") != nil) &&
+	return n.Name == "r" && (parent.Name == "p" || parent.Name == "ins") && len(markup.ElementsOf(n, nil).Nodes) == 1+oneIf(n.Child("rPr") != nil) &&
 		hasLetters.MatchString(n.Child("t").Text()) && !strings.Contains(n.Raw, "vanish") && !strings.Contains(n.Raw, "Change")
 }
 
@@ -133,11 +135,11 @@ func (c *counterparty) track(n *ooxml.Node, name string) string {
 		}
 		return mark + ">" + raw + "</w:" + name + ">"
 	case "p":
-		pPr := elementsOf(n.Child("pPr"), paragraphOrder)
-		pPr.set("rPr", wrapped("rPr", mark+"/>"))
+		pPr := markup.ElementsOf(n.Child("pPr"), markup.ParagraphOrder)
+		pPr.Set("rPr", wrapped("rPr", mark+"/>"))
 		return "<w:p>" + wrapped("pPr", pPr.String()) + content.String() + "</w:p>"
 	case "tr":
-		return "<w:tr><w:trPr>" + elementsOf(n.Child("trPr"), nil).String() + mark + "/></w:trPr>" + content.String() + "</w:tr>"
+		return "<w:tr><w:trPr>" + markup.ElementsOf(n.Child("trPr"), nil).String() + mark + "/></w:trPr>" + content.String() + "</w:tr>"
 	case "tc", "tbl":
 		return n.Open() + content.String() + n.Close()
 	}
@@ -165,7 +167,7 @@ func (c *counterparty) edit() {
 		}
 	}
 	paragraph := func(pPr *ooxml.Node) string {
-		return "<w:p>" + wrapped("pPr", untracked(pPr)) + runOf(nil, "w:t", c.word()+" and "+c.word()) + "</w:p>"
+		return "<w:p>" + wrapped("pPr", writing.Untracked(pPr)) + runOf(nil, "w:t", c.word()+" and "+c.word()) + "</w:p>"
 	}
 	switch c.IntN(17) {
 	case 0:
@@ -174,10 +176,10 @@ func (c *counterparty) edit() {
 		c.change(mainPart, isPlain("p", true), removed)
 	case 2:
 		c.change(mainPart, isPlain("tr", false), func(n, _ *ooxml.Node) string {
-			cells := wrapped("trPr", untracked(n.Child("trPr")))
+			cells := wrapped("trPr", writing.Untracked(n.Child("trPr")))
 			for cell := range n.Children() {
 				if cell.Name == "tc" {
-					cells += "<w:tc>" + wrapped("tcPr", untracked(cell.Child("tcPr"))) + paragraph(nil) + "</w:tc>"
+					cells += "<w:tc>" + wrapped("tcPr", writing.Untracked(cell.Child("tcPr"))) + paragraph(nil) + "</w:tc>"
 				}
 			}
 			return added("<w:tr>"+cells+"</w:tr>") + n.Raw
@@ -205,7 +207,7 @@ func (c *counterparty) edit() {
 		})
 	case 8, 9:
 		isOfWords := func(n, parent *ooxml.Node) bool {
-			isMarked := strings.Contains(elementsOf(parent.Child("pPr"), nil).String(), "author=")
+			isMarked := strings.Contains(markup.ElementsOf(parent.Child("pPr"), nil).String(), "author=")
 			return (n.Name == "ins" || n.Name == "del") && parent.Name == "p" && !isMarked && !isIntricate.MatchString(n.Raw[len(n.Tag):])
 		}
 		c.change(mainPart, isOfWords, func(n, _ *ooxml.Node) string {
@@ -227,8 +229,8 @@ func (c *counterparty) decideAll(author string, verdict story.Verdict) {
 		if name != mainPart && name != notesPart && !headerName.MatchString(name) {
 			continue
 		}
-		for _, root := range elementsOf(ooxml.Parse(part), nil).nodes {
-			c.parts[name] = xmlHeader + story.Decide(root, func(_ int, n *ooxml.Node) story.Verdict {
+		for _, root := range markup.ElementsOf(ooxml.Parse(part), nil).Nodes {
+			c.parts[name] = markup.XMLHeader + story.Decide(root, func(_ int, n *ooxml.Node) story.Verdict {
 				if n.Attr("author") == author {
 					return verdict
 				}

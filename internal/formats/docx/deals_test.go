@@ -14,6 +14,8 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure/operation"
+	"quillmesh.dev/quillmesh/internal/formats/docx/internal/receiving"
+	"quillmesh.dev/quillmesh/internal/formats/docx/internal/writing"
 	"quillmesh.dev/quillmesh/internal/ooxml"
 	"quillmesh.dev/quillmesh/internal/ooxml/story"
 )
@@ -180,8 +182,8 @@ func (d deal) playRound() {
 		d.receiveUnchanged("the reply came twice", reply, true)
 	}
 	for _, s := range d.at(0).Suggestions {
-		d.count("coarse changes", oneIf(s.Step() > d.turnStep && strings.Contains(s.Reason, coarse)))
-		if strings.HasPrefix(s.Reason, strings.Split(cannotTake("the |"), "|")[0]) {
+		d.count("coarse changes", oneIf(s.Step() > d.turnStep && strings.Contains(s.Reason, receiving.Coarse)))
+		if strings.HasPrefix(s.Reason, strings.Split(receiving.CannotTake("the |"), "|")[0]) {
 			d.count("notices", 1)
 			d.decide(s.ID, review.Rejected)
 		}
@@ -215,7 +217,7 @@ func (d deal) receiveUnchanged(what string, file []byte, withOutdated bool) {
 	d.previous = file
 	recuts := 0
 	for _, s := range d.at(0).Suggestions {
-		recuts += oneIf(s.Step() == d.steps && strings.HasSuffix(s.Reason, recut))
+		recuts += oneIf(s.Step() == d.steps && strings.HasSuffix(s.Reason, receiving.Recut))
 	}
 	if recuts > 0 && !withOutdated {
 		d.count("replies with recut changes", 1)
@@ -246,7 +248,7 @@ func (d deal) editOurs(edits int) {
 			_ = d.Request(0, nil, operation.Operation{Op: op, At: at, After: d.IntN(2) == 0})
 		case roll == 7:
 			d.Patch(0, p.To, 0, "\nOur new clause")
-		case roll == 8 && len(cellOf(p)) == 0 && p.To < doc.Sheet.Len():
+		case roll == 8 && len(writing.CellOf(p)) == 0 && p.To < doc.Sheet.Len():
 			d.Patch(0, p.From, p.To+1-p.From, "")
 		default:
 			d.Patch(0, at, d.IntN(p.To-at+1), pick(d.Rand, "", " six ", "new words"))
@@ -256,7 +258,7 @@ func (d deal) editOurs(edits int) {
 
 func (d deal) moveParagraph(p, before sheet.Paragraph) {
 	source := d.version(0, d.Docs[0].Version()).ForSlices()
-	if len(cellOf(p))+len(cellOf(before)) > 0 || p.To == source.Len() || p.From <= before.From && before.From <= p.To+1 {
+	if len(writing.CellOf(p))+len(writing.CellOf(before)) > 0 || p.To == source.Len() || p.From <= before.From && before.From <= p.To+1 {
 		return
 	}
 	patches := []operation.Patch{{At: p.From, Delete: p.To + 1 - p.From}, {At: before.From, Copy: &operation.Copy{Version: "base", From: p.From, To: p.To + 1}}}

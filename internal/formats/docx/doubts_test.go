@@ -9,6 +9,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure/operation"
 	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/formats/docx/internal/reading"
 )
 
 func (o opened) doubts() (all []string) {
@@ -79,12 +80,12 @@ func TestANewTextBoxWithAnothersTrackedWordsIsListedOnceItIsAccepted(t *testing.
 
 func TestWordsOfTheFileThatAreNotInTheTextAreListed(t *testing.T) {
 	for xml, wanted := range map[string]string{
-		`<w:altChunk/>`:             embeddedDocument,
-		para(inRun("<w:subDoc/>")):  linkedDocument,
-		plain("Between paragraphs"): unshownText,
+		`<w:altChunk/>`:             reading.EmbeddedDocument,
+		para(inRun("<w:subDoc/>")):  reading.LinkedDocument,
+		plain("Between paragraphs"): reading.UnshownText,
 	} {
 		o := open(t, bodyFile(para(plain("Fees"))+xml+para(plain("Law"))))
-		o.want("the list", o.doubts(), []string{"unread file: " + wanted + " (1): " + differences[wanted] + "→"})
+		o.want("the list", o.doubts(), []string{"unread file: " + wanted + " (1): " + reading.Differences[wanted] + "→"})
 		o.settleFirst("confirm")
 		o.want("the list once it is confirmed", len(o.doubts()), 0)
 	}

@@ -13,6 +13,9 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/formats/docx/internal/markup"
+	"quillmesh.dev/quillmesh/internal/formats/docx/internal/wordfile"
+	"quillmesh.dev/quillmesh/internal/formats/docx/internal/writing"
 )
 
 // A firm works on a document, and puts a word of its own into everything that it writes.
@@ -107,7 +110,7 @@ func (f *firm) work() {
 func (o opened) wantWords(what string, file []byte, wanted, unwanted []string) {
 	o.Helper()
 	parts := partsOf(o, file)
-	found := setOf(strings.Join(markedWord.FindAllString(fmt.Sprint(parts), -1), " "))
+	found := markup.SetOf(strings.Join(markedWord.FindAllString(fmt.Sprint(parts), -1), " "))
 	lacking := slices.DeleteFunc(slices.Clone(wanted), func(word string) bool { return found[word] })
 	leaked := slices.DeleteFunc(slices.Clone(unwanted), func(word string) bool { return !found[word] })
 	if len(lacking)+len(leaked) > 0 {
@@ -216,7 +219,7 @@ func TestWhatWentWithDeletedTextDoesNotGoOut(t *testing.T) {
 
 // assembled has a body, and the parts that have been related to it.
 func (f *markedFile) assembled(t *testing.T, body string) []byte {
-	parts := partsOf(t, blankFile())
+	parts := partsOf(t, writing.BlankFile())
 	maps.Copy(parts, f.parts)
 	parts[mainPart] = "<w:document" + markedNamespaces + "><w:body>" + body + "</w:body></w:document>"
 	parts["word/_rels/document.xml.rels"] = relationships(f.related)
@@ -224,7 +227,7 @@ func (f *markedFile) assembled(t *testing.T, body string) []byte {
 }
 
 func relationships(xml string) string {
-	return "<Relationships" + declareRelations + ">" + xml + "</Relationships>"
+	return "<Relationships" + markup.DeclareRelations + ">" + xml + "</Relationships>"
 }
 
 // Word adds these parts when it saves the firm's copy, and a person may reply there, or move a comment into a note.
@@ -240,7 +243,7 @@ func TestAnInternalCommentLeavesNoTraceInAFileThatWordHasSaved(t *testing.T) {
 	f.parts["word/_rels/comments.xml.rels"] = relationships(relationship("memo", "hyperlink", "https://"+f.word(private)))
 	f.relate("commentsExtended", "commentsExtended.xml", `<x:commentsEx xmlns:x="x:"><x:commentEx x:paraId="3" x:paraIdParent="2"/></x:commentsEx>`)
 	f.relate("footnotes", "footnotes.xml", "<w:footnotes"+markedNamespaces+`><w:footnote w:id="1">`+para(plain(f.word(public)), anchors("2"))+"</w:footnote></w:footnotes>")
-	for kind := range commentCompanions {
+	for kind := range writing.CommentCompanions {
 		f.relate(kind, kind+".xml", "<a>"+f.word(private)+"</a>")
 	}
 	f.parts["_rels/.rels"] = relationships(relationship("a", "officeDocument", mainPart) + relationship("b", "thumbnail", "docProps/thumbnail.emf"))
@@ -253,7 +256,7 @@ func TestAnInternalCommentLeavesNoTraceInAFileThatWordHasSaved(t *testing.T) {
 
 	flattened := partsOf(t, own) // as by a program that knows no threads
 	delete(flattened, "word/commentsExtended.xml")
-	for _, lost := range []string{internalMark, internalInitials} {
+	for _, lost := range []string{wordfile.InternalMark, wordfile.InternalInitials} {
 		parts := maps.Clone(flattened)
 		parts["word/comments.xml"] = strings.ReplaceAll(parts["word/comments.xml"], lost, "")
 		o.wantOnly("the outgoing file of a copy without "+lost, open(t, zipOf(parts)).editionAt(0, Outgoing), f.public, f.private)
@@ -277,8 +280,8 @@ func TestTheOldWordsOfABoundControlDoNotGoOut(t *testing.T) {
 }
 
 func TestATemplateOrAFileWithMacrosGoesOutAsAPlainDocument(t *testing.T) {
-	for _, kind := range []string{wordType + "template", "application/vnd.ms-word.document.macroEnabled", "application/vnd.ms-word.template.macroEnabledTemplate"} {
-		f := &markedFile{parts: map[string]string{contentTypes: strings.Replace(partsOf(t, blankFile())[contentTypes], MediaType, kind, 1)}}
+	for _, kind := range []string{markup.WordType + "template", "application/vnd.ms-word.document.macroEnabled", "application/vnd.ms-word.template.macroEnabledTemplate"} {
+		f := &markedFile{parts: map[string]string{markup.ContentTypes: strings.Replace(partsOf(t, writing.BlankFile())[markup.ContentTypes], MediaType, kind, 1)}}
 		f.relate("vbaProject", "vbaProject.bin", f.word(&f.private))
 		f.parts["word/_rels/vbaProject.bin.rels"] = relationships(relationship("d", "wordVbaData", "vbaData.xml"))
 		f.parts["word/vbaData.xml"] = "<a>" + f.word(&f.private) + "</a>"

@@ -21,6 +21,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/structure/read"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/formats/docx/internal/markup"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/prose"
 )
@@ -290,7 +291,7 @@ func (c *checker) check(e *element, deleted bool) error {
 	if e.XMLName.Space != "" && !strings.Contains(e.XMLName.Space, ":") {
 		return fmt.Errorf("the prefix of %s:%s is not declared", e.XMLName.Space, name)
 	}
-	if e.XMLName.Space != mainNamespace {
+	if e.XMLName.Space != markup.MainNamespace {
 		return nil
 	}
 	key := name + e.attr("id")
@@ -308,13 +309,13 @@ func (c *checker) check(e *element, deleted bool) error {
 		return fmt.Errorf("a cell does not end with a paragraph")
 	}
 	c.ids[key] = true
-	order, rank := map[string][]string{"rPr": runOrder, "pPr": paragraphOrder, "tcPr": cellOrder}[name], -1
+	order, rank := map[string][]string{"rPr": markup.RunOrder, "pPr": markup.ParagraphOrder, "tcPr": markup.CellOrder}[name], -1
 	for _, child := range e.Children {
 		local := child.XMLName.Local
 		if holders := mayHold[local]; holders != "" && !slices.Contains(strings.Fields(holders), name) {
 			return fmt.Errorf("%s holds %s", name, local)
 		}
-		if i := slices.Index(order, local); i >= 0 && child.XMLName.Space == mainNamespace {
+		if i := slices.Index(order, local); i >= 0 && child.XMLName.Space == markup.MainNamespace {
 			if i <= rank && !c.unordered {
 				return fmt.Errorf("%s is out of order in %s", local, name)
 			}

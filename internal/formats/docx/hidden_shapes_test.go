@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"quillmesh.dev/quillmesh/internal/formats/docx/internal/wordfile"
 )
 
 func TestAHiddenShapeIsNotPrintedAndItsWordsDoNotGoOut(t *testing.T) {
@@ -30,11 +32,11 @@ func TestAHiddenShapeIsNotPrintedAndItsWordsDoNotGoOut(t *testing.T) {
 	} {
 		o := open(t, bodyFile(`<w:p><w:r><w:t>Pay</w:t></w:r><w:r>`+objects+`</w:r></w:p>`))
 		clean := o.export(true)
-		f, err := openFile(clean, func(int) bool { return true })
+		f, err := wordfile.OpenFile(clean, func(int) bool { return true })
 		if err != nil {
 			t.Fatal(err)
 		}
-		body, err := f.Whole(f.main)
+		body, err := f.Whole(f.MainPart)
 		if err != nil || strings.Contains(body.Raw, "SECRET") || !strings.Contains(body.Raw, "Shown") {
 			t.Errorf("%s: the clean export has %s, %v", name, body.Raw, err)
 		}

@@ -17,6 +17,8 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/structure/operation"
 	"quillmesh.dev/quillmesh/internal/core/structure/property"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
+	"quillmesh.dev/quillmesh/internal/formats/docx/internal/markup"
+	"quillmesh.dev/quillmesh/internal/formats/docx/internal/reading"
 	"quillmesh.dev/quillmesh/internal/problem"
 	"quillmesh.dev/quillmesh/internal/prose"
 )
@@ -220,7 +222,7 @@ func TestACleanExportKeepsNothingOfWordsThatAreGone(t *testing.T) {
 			`<w:hyperlink xmlns:r="r" r:id="link` + id + `"><w:r><w:t>.</w:t></w:r></w:hyperlink></w:p>`
 	}
 	related := func(id, kind, target string) string {
-		return `<Relationship Id="` + id + `" Type="` + officeRelationship + kind + `" Target="` + target + `"/></Relationships>`
+		return `<Relationship Id="` + id + `" Type="` + markup.OfficeRelationship + kind + `" Target="` + target + `"/></Relationships>`
 	}
 	parts := partsOf(t, bodyFile(clause("Agreed", "1")+clause("Fallback", "2")+"<w:p/>"))
 	for part, additions := range map[string][]string{
@@ -287,7 +289,7 @@ func TestWhatListsRepeatIsCounted(t *testing.T) {
 		for _, pin := range imported.Pins {
 			built += len(pin.Data)
 		}
-		if definitionCopies*built > reserved {
+		if reading.DefinitionCopies*built > reserved {
 			t.Errorf("%s: it built %d bytes of pins, and reserved %d", name, built, reserved)
 		}
 	}

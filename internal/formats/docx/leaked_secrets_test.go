@@ -11,6 +11,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/structure/operation"
 	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/formats/docx/internal/receiving"
 )
 
 func TestTheFilesEmbeddedInOurDraftStayBehind(t *testing.T) {
@@ -48,7 +49,7 @@ func TestTheCommentsOfAWrongFileStayBehindOnceTheRightOneHasCome(t *testing.T) {
 	n.send()
 	n.want("the comments", n.receive(commentedFile(t, para(objectedTo(plain("Acme sells the mill.")))+para(plain("Signed.")), "", 1)).Comments, 1)
 	d := n.Docs[0]
-	reply := Reply{Step: 3, TurnStep: 1, OurNames: []string{ourFirm}, Mark: Mark{"D", "T1"}, Unmarked: []int{2}, Files: func() (*Reading, *Reading, error) {
+	reply := Reply{Step: 3, TurnStep: 1, OurNames: []string{ourFirm}, Mark: Mark{Document: "D", Turn: "T1"}, Unmarked: []int{2}, Files: func() (*Reading, *Reading, error) {
 		sent, _ := n.read(n.sent)
 		returned, err := n.read(n.sent)
 		return sent, returned, err
@@ -114,9 +115,9 @@ func TestOurExportIsNoReplyOnceWordHasSavedItAndAllIsDecided(t *testing.T) {
 		n.decideAll(review.Rejected)
 		n.replace("Signed", "Sealed")
 		n.send()
-		n.want("its refusal", n.refusalOf(saved), error(errOwnCopy))
+		n.want("its refusal", n.refusalOf(saved), error(receiving.ErrOwnCopy))
 		if *tools {
-			n.want("its refusal once LibreOffice has saved it", n.refusalOf(savedByLibreOffice(t, saved, "save")), error(errOwnCopy))
+			n.want("its refusal once LibreOffice has saved it", n.refusalOf(savedByLibreOffice(t, saved, "save")), error(receiving.ErrOwnCopy))
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/structure/operation"
 	"quillmesh.dev/quillmesh/internal/core/structure/read"
 	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/formats/docx/internal/reading"
 )
 
 // toCheck is the list as the API gives it.
@@ -77,7 +78,7 @@ func TestALockedReferenceIsListedOnceItsClauseHasAnotherNumber(t *testing.T) {
 			if !isRecorded { // as by release 0.3
 				_ = o.Plan(0, text.Edit{}, func(p *sheet.Plan) error {
 					o.Open(0).AllFields()[0].Retag(p, "")
-					p.SetValue(allRecordedKey, "")
+					p.SetValue(reading.AllRecordedKey, "")
 					return nil
 				})
 			}

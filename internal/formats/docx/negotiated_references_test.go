@@ -13,6 +13,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/structure/operation"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/formats/docx/internal/reading"
 )
 
 var referencePlaces = []string{"body", "note", "header", "text box"}
@@ -255,7 +256,7 @@ func openUnrecorded(t *testing.T, place string) opened {
 		holder := o.Open(0).AllFields()[0].Note
 		p.SetContent(holder, p.Content(holder).With(vocab.SliceKey, "").With(sheet.NameKey, ""))
 		p.SetValue("header:"+string(holder), "")
-		p.SetValue(allRecordedKey, "")
+		p.SetValue(reading.AllRecordedKey, "")
 		return nil
 	})
 	return o

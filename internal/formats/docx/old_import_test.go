@@ -14,6 +14,8 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/structure/stored"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/formats/docx/internal/reading"
+	"quillmesh.dev/quillmesh/internal/formats/docx/internal/wordfile"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
@@ -43,7 +45,7 @@ func readStored(t *testing.T, path string) *Imported {
 // The stored import is of nasty.xml, behind a paragraph with the hidden words "[60]", and one with a deletion within an insertion.
 func TestAnImportOfFormat11GoesOutAsItCame(t *testing.T) {
 	o := openStored(t, "testdata/imported-in-format-11.gob")
-	_, file, err := unpack(vocab.Package(o.Open(0).Sheet, ""))
+	_, file, err := wordfile.Unpack(vocab.Package(o.Open(0).Sheet, ""))
 	o.want("the error", err, nil)
 	for _, when := range []string{"before its conversion", "after it"} {
 		o.want("the export "+when, partsOf(t, o.editionAt(0, Outgoing)), partsOf(t, file))
@@ -171,11 +173,11 @@ func TestTheAuthorOfAnOldImportIsMarkedWhenListedOrAccepted(t *testing.T) {
 		return review.TextOf(d, d.Version()).Suggestions(page, author)
 	}
 	o.want("how many the colleague has", len(listedBy("alice")), 0)
-	listed := listedBy("alice" + fromFile)
+	listed := listedBy("alice" + reading.FromFile)
 	o.want("how many the file has", len(listed), 5)
 	o.Apply(0, text.Edit{Pins: listed[3].RequestPins(review.Accepted, text.Author{Name: "partner"})})
 	decision := review.Decide(d, review.TextOf(d, d.Version()).Requests()[0], func(mesh.Vector) bool { return true })
-	o.want("the decision", fmt.Sprint(decision.Verdict, " ", decision.Author.Name), "accepted alice"+fromFile)
+	o.want("the decision", fmt.Sprint(decision.Verdict, " ", decision.Author.Name), "accepted alice"+reading.FromFile)
 }
 
 // acceptInFormat8 does so for the "not " of an old import.
@@ -207,7 +209,7 @@ func (o opened) signed(from, to int) (signed string) {
 	file, _ := ImportedFile(o.Open(0).Sheet)
 	imported, err := Read(o.Context(), file, unlimited)
 	o.want("the error", err, nil)
-	for _, p := range stored.MarkAccepted(f, version, f.Passages(version, from, to), fromFile, imported.Insertions().Have) {
+	for _, p := range stored.MarkAccepted(f, version, f.Passages(version, from, to), reading.FromFile, imported.Insertions().Have) {
 		if p.Author.Name != "author0" {
 			signed += fmt.Sprintf("%s(%s)", p.Author.Name, o.Text(0)[p.From:p.To])
 		}

@@ -13,6 +13,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/structure/catalog"
 	"quillmesh.dev/quillmesh/internal/core/structure/operation"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
+	"quillmesh.dev/quillmesh/internal/formats/docx/internal/reading"
 )
 
 const noteMark1 = `<w:r><w:footnoteReference w:id="1"/></w:r>`
@@ -122,7 +123,7 @@ func TestEachFormOfChangeInAPartIsASuggestion(t *testing.T) {
 		for verdict, wanted := range map[review.Act]string{review.Accepted: c.accepted, review.Rejected: c.rejected} {
 			o := open(t, withParts(t, para(plain("Pay"), noteMark1), c.blocks))
 			o.want("the quotations", [][]string{o.quotes(vocab.Footnote), o.quotes(vocab.Header)}, [][]string{c.quotes, c.quotes})
-			o.want("whether they are said to be unseen", strings.Contains(fmt.Sprint(o.report.Kept), trackedInParts), false)
+			o.want("whether they are said to be unseen", strings.Contains(fmt.Sprint(o.report.Kept), reading.TrackedInParts), false)
 			o.decideAll(verdict)
 			clean := partsOf(t, o.export(true))
 			o.want(string(verdict), []string{bareWords(clean[footnotesPart]), bareWords(clean["word/header1.xml"])}, []string{wanted, wanted})

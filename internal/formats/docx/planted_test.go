@@ -11,6 +11,8 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure/operation"
 	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/formats/docx/internal/markup"
+	"quillmesh.dev/quillmesh/internal/formats/docx/internal/receiving"
 	"quillmesh.dev/quillmesh/internal/ooxml"
 	"quillmesh.dev/quillmesh/internal/ooxml/story"
 )
@@ -36,9 +38,9 @@ func (c *counterparty) relate(t testing.TB, id, kind, target, content string) {
 	mode := ` TargetMode="External"`
 	if content != "" {
 		mode, c.parts["word/"+target] = "", content
-		c.swap(t, contentTypes, "</Types>", `<Override PartName="/word/`+target+`" ContentType="`+wordType+kind+`+xml"/></Types>`)
+		c.swap(t, markup.ContentTypes, "</Types>", `<Override PartName="/word/`+target+`" ContentType="`+markup.WordType+kind+`+xml"/></Types>`)
 	}
-	c.swap(t, "word/_rels/document.xml.rels", "</Relationships>", `<Relationship Id="`+id+`" Type="`+officeRelationship+kind+`" Target="`+target+`"`+mode+`/></Relationships>`)
+	c.swap(t, "word/_rels/document.xml.rels", "</Relationships>", `<Relationship Id="`+id+`" Type="`+markup.OfficeRelationship+kind+`" Target="`+target+`"`+mode+`/></Relationships>`)
 }
 
 // theirDraft has one of each place in which a change can be planted.
@@ -152,7 +154,7 @@ func TestThreadsGoOnAndNoneIsDoubled(t *testing.T) {
 	n.Apply(0, text.Edit{Pins: ours.Pins()})
 	other := n.other()
 	comment := func(id, words string) string {
-		return `<w:comment` + declareW14 + ` w:id="` + id + `" w:author="Olga"><w:p w14:paraId="000000` + id + `">` + plainRun(words) + "</w:p></w:comment>"
+		return `<w:comment` + markup.DeclareW14 + ` w:id="` + id + `" w:author="Olga"><w:p w14:paraId="000000` + id + `">` + plainRun(words) + "</w:p></w:comment>"
 	}
 	other.swap(t, "word/comments.xml", "</w:comments>", comment("50", "No.")+comment("51", "No.")+"</w:comments>")
 	other.swap(t, "word/commentsExtended.xml", "</w15:commentsEx>", `<w15:commentEx w15:paraId="00000050" w15:paraIdParent="7A000001"/></w15:commentsEx>`)
@@ -189,7 +191,7 @@ func TestWordsThatTheyMakeUnreadableAreListed(t *testing.T) {
 		{mainPart, "not ", `<w:w w:val="1"/>`, "the width of “not” in the body"},
 		{mainPart, "not ", `<w:spacing w:val="-200"/>`, "the spacing of “not” in the body"},
 		{mainPart, "not ", `<w:dstrike/>`, "the double striking of “not” in the body"},
-		{mainPart, "not ", `<w14:textFill` + declareW14 + `><w14:noFill/></w14:textFill>`, "the fill of “not” in the body"},
+		{mainPart, "not ", `<w14:textFill` + markup.DeclareW14 + `><w14:noFill/></w14:textFill>`, "the fill of “not” in the body"},
 		{"word/header9.xml", "Subject to contract", `<w:color w:val="FFFFFF"/>`, "the colour of “Subject to contract” in the header"},
 		{"word/header9.xml", "Subject to contract", `<w:sz w:val="2"/>`, "the size of “Subject to contract” in the header"},
 	} {
@@ -198,7 +200,7 @@ func TestWordsThatTheyMakeUnreadableAreListed(t *testing.T) {
 		other.swap(t, c.part, plainRun(c.words), runOf(ooxml.Parse(c.rPr), "w:t", c.words))
 		n.receive(other.file())
 		n.want("what is new if it comes again", n.receive(other.file()), ReplyCounts{})
-		n.want("the list", n.changes(), []string{"Counterparty (outdated): " + cannotTake(c.listed)})
+		n.want("the list", n.changes(), []string{"Counterparty (outdated): " + receiving.CannotTake(c.listed)})
 	}
 }
 
@@ -207,7 +209,7 @@ func TestAPlantedEmbeddedDocumentIsListed(t *testing.T) {
 	other := n.other()
 	other.swap(t, mainPart, "<w:tbl>", `<w:altChunk`+declareR+` r:id="chunk"/><w:tbl>`)
 	n.receive(other.file())
-	n.want("the list", n.changes(), []string{"Counterparty (outdated): " + cannotTake("the content in the body, to “[an embedded document]”")})
+	n.want("the list", n.changes(), []string{"Counterparty (outdated): " + receiving.CannotTake("the content in the body, to “[an embedded document]”")})
 }
 
 func TestRestoringANoteOutdatesTheChangesThatAReplyMadeInIt(t *testing.T) {

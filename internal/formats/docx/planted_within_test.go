@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/formats/docx/internal/markup"
+	"quillmesh.dev/quillmesh/internal/formats/docx/internal/receiving"
 )
 
 const (
@@ -27,7 +29,7 @@ func draftWithAChart(t *testing.T) *talks {
 	c.relate(t, "fees", "chart", "charts/chart1.xml", "<c:chartSpace"+declareCharts+"><c:chart><c:title><c:tx><c:rich><a:bodyPr/><a:p><a:r><a:t>Fixed fees</a:t></a:r></a:p></c:rich></c:tx></c:title>"+
 		`<c:plotArea><c:pieChart><c:ser><c:idx val="0"/><c:order val="0"/>`+data("tx", "str", "Euros")+data("cat", "str", "Hosting")+data("val", "num", "4.4000000000000004")+
 		"</c:ser></c:pieChart></c:plotArea></c:chart></c:chartSpace>")
-	c.swap(t, contentTypes, wordType+"chart", "application/vnd.openxmlformats-officedocument.drawingml.chart")
+	c.swap(t, markup.ContentTypes, markup.WordType+"chart", "application/vnd.openxmlformats-officedocument.drawingml.chart")
 	return &talks{opened: open(t, c.file()), theirs: c.file()}
 }
 
@@ -81,7 +83,7 @@ func TestAChangeWithinAChartIsListed(t *testing.T) {
 		other.swap(t, chartPart, old, planted)
 		n.receive(other.file())
 		n.want("what is new if it comes again", n.receive(other.file()), ReplyCounts{})
-		n.want("the list", n.changes(), []string{"Counterparty (outdated): " + cannotTake("the words or figures of a chart")})
+		n.want("the list", n.changes(), []string{"Counterparty (outdated): " + receiving.CannotTake("the words or figures of a chart")})
 	}
 }
 
@@ -99,7 +101,7 @@ func changesInField(t *testing.T, xml, sent, returned string) string {
 func TestAFileNameOrADateOfAnotherDayIsOneNoticeWithBothValues(t *testing.T) {
 	for _, c := range [][3]string{{"FILENAME", "lease", "nothing is owed"}, {"FILENAME", "lease", "void"}, {"DATE", "1 March 2020", "9 March 2031"}, {"DATE", "1/3/2020", "14/14/2026"},
 		{"DATE", "1 March 2020", "27 January 2027"}, {"DATE", "March 2020", "Void 2027"}, {"DATE", "1 March 2020", "1 December 2027"}} {
-		wanted := "Counterparty (outdated): " + cannotTake("a field for a date, a page or the file's name in the body, from “"+c[1]+"” to “"+c[2]+"”")
+		wanted := "Counterparty (outdated): " + receiving.CannotTake("a field for a date, a page or the file's name in the body, from “"+c[1]+"” to “"+c[2]+"”")
 		if got := changesInField(t, field(c[0], plain(c[1])), c[1], c[2]); got != wanted {
 			t.Errorf("%q lists %q", c, got)
 		}

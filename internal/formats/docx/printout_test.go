@@ -7,6 +7,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/structure/catalog"
 	"quillmesh.dev/quillmesh/internal/core/structure/read"
+	"quillmesh.dev/quillmesh/internal/formats/docx/internal/writing"
 	"quillmesh.dev/quillmesh/internal/ooxml"
 )
 
@@ -69,10 +70,10 @@ func TestAHeaderIsSortedIntoItsThreeSides(t *testing.T) {
 		`<w:p><w:fldSimple w:instr=" PAGE \* Arabic ">` + words("9") + `</w:fldSimple></w:p>`:                    "page||",
 		`<w:p><w:fldSimple w:instr="TITLE">` + words("Lease") + `</w:fldSimple></w:p>`:                           "Lease||",
 	} {
-		reader := runReader{isMargin: true, catalog: catalogOfBlank(t)}
-		margin := reader.read(ooxml.Parse(xml))
+		reader := writing.RunReader{IsMargin: true, Catalog: catalogOfBlank(t)}
+		margin := reader.Read(ooxml.Parse(xml))
 		var sides []string
-		for _, runs := range [][]PrintedRun{margin.Left, margin.Centre, margin.Right} {
+		for _, runs := range [][]writing.PrintedRun{margin.Left, margin.Centre, margin.Right} {
 			var side strings.Builder
 			for _, run := range runs {
 				side.WriteString(run.Text + run.Count)
@@ -92,7 +93,7 @@ func catalogOfBlank(t *testing.T) *catalog.Catalog {
 func TestWhatWasCutOffAPictureIsKnownInBothKindsOfDrawing(t *testing.T) {
 	rectangle := ooxml.Parse(`<a:srcRect l="25000" b="50000"/>`).Child("srcRect")
 	old := ooxml.Parse(`<v:imagedata croptop="32768f" cropright=".25"/>`).Child("imagedata")
-	if got := inJSON(t, [][]float64{cropOf(rectangle, nil), cropOf(nil, old), cropOf(nil, nil)}); got != "[[0.25,0,0,0.5],[0,0.5,0.25,0],null]" {
+	if got := inJSON(t, [][]float64{writing.CropOf(rectangle, nil), writing.CropOf(nil, old), writing.CropOf(nil, nil)}); got != "[[0.25,0,0,0.5],[0,0.5,0.25,0],null]" {
 		t.Errorf("got %s", got)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/formats/docx/internal/reading"
 )
 
 // A disk of format 8 may have several imports that raced for one name. Here the first has the lesser IDs, and so wins.
@@ -16,7 +17,7 @@ func TestOfTwoImportsThatWereBothKeptOneHasTheStructure(t *testing.T) {
 	for _, paths := range [][2]string{{large, small}, {small, large}, {large, large}} {
 		o, lost := opened{TB: t, sites: start(text.Edit{})}, importEdit(readStored(t, paths[1]))
 		comment := review.Comment{Range: review.Range{To: 3}, Remark: review.Remark{
-			ID: review.ImportedCommentPrefix + "1", Author: text.Author{Name: "bob"}, Text: "Too late.", Extra: inBody + "7",
+			ID: review.ImportedCommentPrefix + "1", Author: text.Author{Name: "bob"}, Text: "Too late.", Extra: reading.InBody + "7",
 		}}
 		lost.Pins = append(lost.Pins, comment.Pins()...)
 		o.log(0, importEdit(readStored(t, paths[0])))

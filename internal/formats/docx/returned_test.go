@@ -9,6 +9,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/structure/operation"
 	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/formats/docx/internal/wordfile"
 )
 
 func (n *talks) wantTrackersInNextTurn(wanted string) {
@@ -103,7 +104,7 @@ func TestAnInternalCommentInAReplyStaysInternal(t *testing.T) {
 	ours := review.Comment{Remark: review.Remark{ID: "ann:1", Author: text.Author{Name: "ann"}, Text: "Agreed?", External: true}, Range: review.Range{To: 4}}
 	n.Apply(0, text.Edit{Pins: ours.Pins()})
 	other := n.other()
-	other.swap(t, "word/comments.xml", "Agreed?", internalMark+" PRIVILEGED")
+	other.swap(t, "word/comments.xml", "Agreed?", wordfile.InternalMark+" PRIVILEGED")
 	n.want("the counts", n.receive(other.file()), ReplyCounts{Comments: 1})
 	n.want("whether the next turn has it", strings.Contains(partsOf(t, n.send())["word/comments.xml"], "PRIVILEGED"), false)
 }

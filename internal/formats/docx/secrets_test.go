@@ -14,6 +14,10 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure/operation"
 	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/formats/docx/internal/markup"
+	"quillmesh.dev/quillmesh/internal/formats/docx/internal/receiving"
+	"quillmesh.dev/quillmesh/internal/formats/docx/internal/sending"
+	"quillmesh.dev/quillmesh/internal/formats/docx/internal/wordfile"
 )
 
 const (
@@ -22,7 +26,7 @@ const (
 )
 
 func alternatives(requires, choice, fallback string) string {
-	return `<mc:AlternateContent` + declareMC + declareW14 + ` xmlns:new="urn:new"><mc:Choice Requires="` + requires + `">` + choice + "</mc:Choice><mc:Fallback>" + fallback + "</mc:Fallback></mc:AlternateContent>"
+	return `<mc:AlternateContent` + declareMC + markup.DeclareW14 + ` xmlns:new="urn:new"><mc:Choice Requires="` + requires + `">` + choice + "</mc:Choice><mc:Fallback>" + fallback + "</mc:Fallback></mc:AlternateContent>"
 }
 
 // outOfSight has more places than unseen, each with a word that Word does not show.
@@ -89,7 +93,7 @@ func (n *talks) refusalOf(file []byte) error {
 
 func withoutMark(t testing.TB, file []byte) []byte {
 	parts := partsOf(t, file)
-	parts["docProps/custom.xml"] = "<Properties" + declareProperties + "/>"
+	parts["docProps/custom.xml"] = "<Properties" + wordfile.DeclareProperties + "/>"
 	return zipOf(parts)
 }
 
@@ -103,7 +107,7 @@ func TestWhatOurDraftDoesNotShowLeavesByNoWay(t *testing.T) {
 		own := n.edition(Internal)
 		n.wantWords("the firm's copy", own, slices.Concat(f.public, f.private), nil)
 		for _, mistaken := range [][]byte{file, own, withoutMark(t, own)} {
-			n.want("the refusal of a file of ours", n.refusalOf(mistaken), error(errOwnCopy))
+			n.want("the refusal of a file of ours", n.refusalOf(mistaken), error(receiving.ErrOwnCopy))
 		}
 		n.want("what is new if the turn comes back", n.receive(n.sent), ReplyCounts{})
 		n.replace("End", "Finish")
@@ -112,7 +116,7 @@ func TestWhatOurDraftDoesNotShowLeavesByNoWay(t *testing.T) {
 		n = &talks{opened: open(t, own)}
 		n.wantOnly("the default export of the imported copy", n.edition(Outgoing), f.public, f.private)
 		_, err := Send(context.Background(), &bytes.Buffer{}, n.at(0), Turn{As: ourFirm})
-		n.want("the refusal to call that theirs", err, error(errImportIsOwnCopy))
+		n.want("the refusal to call that theirs", err, error(sending.ErrImportIsOwnCopy))
 		n.importIsOurs = true
 	}
 }
@@ -138,15 +142,15 @@ func TestWhatWasHiddenOrSuggestedHereStaysOursThroughEveryWayIn(t *testing.T) {
 		n.wantOnly("the default export", n.edition(Outgoing), []string{"zq2qz"}, []string{floor})
 		n.wantOnly("the turn", n.send(), []string{"zq2qz"}, []string{floor})
 		own := n.edition(Internal)
-		n.want("the refusal of the firm's copy", n.refusalOf(own), error(errOwnCopy))
-		n.want("and of one without its mark", n.refusalOf(withoutMark(t, own)), error(errOwnCopy))
+		n.want("the refusal of the firm's copy", n.refusalOf(own), error(receiving.ErrOwnCopy))
+		n.want("and of one without its mark", n.refusalOf(withoutMark(t, own)), error(receiving.ErrOwnCopy))
 		n.suggest("editor", text.Patch{Insert: "Perhaps "})
-		n.want("and of the default export", n.refusalOf(n.edition(Outgoing)), error(errOwnCopy))
+		n.want("and of the default export", n.refusalOf(n.edition(Outgoing)), error(receiving.ErrOwnCopy))
 		n.want("and of their file without its mark", n.refusalOf(withoutMark(t, n.sent)), nil)
 		for range 3 {
 			again := open(t, own)
 			again.wantOnly("the default export of the imported copy", again.editionAt(0, Outgoing), nil, []string{floor})
-			again.want("whether that has the mark", strings.Contains(fmt.Sprint(partsOf(t, again.editionAt(0, Outgoing))), markPrefix), false)
+			again.want("whether that has the mark", strings.Contains(fmt.Sprint(partsOf(t, again.editionAt(0, Outgoing))), wordfile.MarkPrefix), false)
 			own = again.editionAt(0, Internal)
 			again.wantOnly("its own copy", own, []string{floor}, nil)
 		}
@@ -166,19 +170,19 @@ func TestAFileOfAnotherDealIsNoReply(t *testing.T) {
 	n.send()
 	anew := func(kind, content string) []byte {
 		f := &markedFile{parts: map[string]string{}}
-		f.relate(kind, kind+".xml", "<w:"+kind+declareW+declareW15+">"+content+"</w:"+kind+">")
+		f.relate(kind, kind+".xml", "<w:"+kind+declareW+markup.DeclareW15+">"+content+"</w:"+kind+">")
 		return f.assembled(t, para(plain("Utterly other words")))
 	}
 	marked := partsOf(t, n.sent)
-	marked["docProps/custom.xml"] = strings.Replace(marked["docProps/custom.xml"], markPrefix+"D", markPrefix+"E", 1)
+	marked["docProps/custom.xml"] = strings.Replace(marked["docProps/custom.xml"], wordfile.MarkPrefix+"D", wordfile.MarkPrefix+"E", 1)
 	n.want("the refusal of a draft that was written anew", n.refusalOf(anew("settings", "")), nil)
 	scrubbed := counterpartyWith(t, withoutMark(t, n.sent), rand.New(rand.NewPCG(1, 1)))
 	scrubbed.parts["core.xml"] = "<core><created>2027</created></core>"
 	scrubbed.swap(t, "_rels/.rels", "<Relationship ", relationship("core", "core-properties", "core.xml")+"<Relationship ")
 	n.want("of what was sent, with other properties", n.refusalOf(zipOf(scrubbed.parts)), nil)
-	n.want("of another document's turn", n.refusalOf(zipOf(marked)), error(errNoReply))
-	n.want("of a file that Word knows as another", n.refusalOf(anew("settings", `<w15:docId w15:val="{1}"/>`)), error(errNoReply))
-	n.want("of comments on other words", n.refusalOf(anew("comments", `<w:comment w:id="1">`+para(plain("Too low."))+"</w:comment>")), error(errNoReply))
+	n.want("of another document's turn", n.refusalOf(zipOf(marked)), error(receiving.ErrNoReply))
+	n.want("of a file that Word knows as another", n.refusalOf(anew("settings", `<w15:docId w15:val="{1}"/>`)), error(receiving.ErrNoReply))
+	n.want("of comments on other words", n.refusalOf(anew("comments", `<w:comment w:id="1">`+para(plain("Too low."))+"</w:comment>")), error(receiving.ErrNoReply))
 }
 
 func TestAReplyWithNoMarkMayCountOnFromTheIDsOfOurChanges(t *testing.T) {
@@ -200,5 +204,5 @@ func TestOurExportIsNoReplyEvenOnceItsSuggestionsAreRejected(t *testing.T) {
 	export := n.edition(Outgoing)
 	n.decideAll(review.Rejected)
 	n.send()
-	n.want("its refusal", n.refusalOf(export), error(errOwnCopy))
+	n.want("its refusal", n.refusalOf(export), error(receiving.ErrOwnCopy))
 }

@@ -6,6 +6,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"quillmesh.dev/quillmesh/internal/formats/docx/internal/markup"
 )
 
 func sectionWith(rules string) string {
@@ -46,7 +48,7 @@ func restartingBySettings(t *testing.T, words string) []byte {
 	parts := partsOf(t, bodyFile(twoSections("<w:sectPr/>", words)))
 	const relationships = "word/_rels/document.xml.rels"
 	parts["word/rules.xml"] = "<w:settings" + declareW + "><w:footnotePr>" + valued("numRestart", "eachSect") + "</w:footnotePr></w:settings>"
-	parts[relationships] = strings.Replace(parts[relationships], "<Relationship ", `<Relationship Id="rules" Type="`+officeRelationship+`settings" Target="rules.xml"/><Relationship `, 1)
+	parts[relationships] = strings.Replace(parts[relationships], "<Relationship ", `<Relationship Id="rules" Type="`+markup.OfficeRelationship+`settings" Target="rules.xml"/><Relationship `, 1)
 	return zipOf(parts)
 }
 

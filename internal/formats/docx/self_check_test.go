@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/formats/docx/internal/receiving"
 )
 
 func TestTheSelfCheckSaysWhereAFileIsWrong(t *testing.T) {
@@ -70,12 +71,12 @@ func TestAReplyWhoseSuggestionsWouldNotGiveTheirWordingSaysSo(t *testing.T) {
 	n.want("the errors", fmt.Sprint(err, failure), "<nil> <nil>")
 	d := n.Docs[0]
 	reply := Reply{Step: 2, OurNames: []string{ourFirm}, Files: func() (*Reading, *Reading, error) { return sent, returned, nil }}
-	r, err := compareReply(t.Context(), n.at(0), review.TextOf(d, d.Version()), n.version(0, d.Version()).Plan("reply", n.nextKey()), reply)
+	r, err := receiving.CompareReply(t.Context(), n.at(0), review.TextOf(d, d.Version()), n.version(0, d.Version()).Plan("reply", n.nextKey()), reply)
 	n.want("the error", err, nil)
-	r.made = r.made[:1] // as if the comparison had missed the second
-	n.want("the error of the check", r.noticeWrongResult(), nil)
-	n.want("the last reason", r.made[len(r.made)-1].Reason,
-		notTheirWording+"paragraph 2 has “Tax is extra.”, where their file has “Tax is never extra.”. Compare with their file once you have decided them.")
+	r.Made = r.Made[:1] // as if the comparison had missed the second
+	n.want("the error of the check", r.NoticeWrongResult(), nil)
+	n.want("the last reason", r.Made[len(r.Made)-1].Reason,
+		receiving.NotTheirWording+"paragraph 2 has “Tax is extra.”, where their file has “Tax is never extra.”. Compare with their file once you have decided them.")
 }
 
 func TestWordsBeforeALastEndThatTheyDeleteStayInTheNextTurn(t *testing.T) {

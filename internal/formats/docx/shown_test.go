@@ -7,6 +7,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/structure/catalog"
 	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/formats/docx/internal/reading"
 )
 
 func inRun(content string) string { return "<w:r>" + content + "</w:r>" }
@@ -89,13 +90,13 @@ func TestWhatCannotBeReadIsListed(t *testing.T) {
 		inRun("<w:notYetInvented/>"):                           "object",
 		"<w:notYetInvented/>":                                  "object",
 		wrapped("pPr", vanish):                                 "hidden paragraph mark",
-		wrapped("pPr", wrapped("numPr", "<w:ins"+by(1)+"/>")):  formatChanges,
+		wrapped("pPr", wrapped("numPr", "<w:ins"+by(1)+"/>")):  reading.FormatChanges,
 		inRun("<w:t>a </w:t>"):                                 "space that Word drops",
 		fieldCode("stray"):                                     "text that cannot be shown",
 		"<w:subDoc/>":                                          "linked document",
 		bareField("LISTNUM", ""):                               "computed field",
 		`<w:fldSimple w:instr="AUTONUM"/>`:                     "computed field",
-		styledRun("<w:b/><w:rPrChange"+by(1)+"><w:rPr/></w:rPrChange>", "x"): formatChanges,
+		styledRun("<w:b/><w:rPrChange"+by(1)+"><w:rPr/></w:rPrChange>", "x"): reading.FormatChanges,
 		"<w:customXmlInsRangeStart" + by(1) + "/>":                           "tracked control",
 	} {
 		kept := open(t, bodyFile(para(plain("One."), xml))).report.Kept

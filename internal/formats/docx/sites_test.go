@@ -14,6 +14,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/structure/rewrite"
 	"quillmesh.dev/quillmesh/internal/core/structure/stored"
 	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/formats/docx/internal/writing"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
@@ -160,11 +161,11 @@ func (s sites) randomEditWith(r *rand.Rand, site mesh.Site, nestedTables bool) {
 			property.Look{"align": "center", "indent": 18.0, "first_line": -9.0, "before": 3.0})
 		_ = s.Request(site, nil, operation.Operation{Op: "paragraph", From: from, To: to, Set: set, Clear: r.IntN(8) == 0})
 	case 7:
-		if r.IntN(3) == 0 && (nestedTables || len(cellOf(d.ParagraphAt(from))) == 0) {
+		if r.IntN(3) == 0 && (nestedTables || len(writing.CellOf(d.ParagraphAt(from))) == 0) {
 			_ = s.Request(site, []text.Patch{{At: from, Insert: "\na\nb\nc\nd\n"}}, operation.Operation{Op: "make_table", From: from + 1, To: from + 9, Columns: 2})
 		}
 	default:
-		cells := slices.DeleteFunc(slices.Clone(d.Paragraphs()), func(p sheet.Paragraph) bool { return len(cellOf(p)) == 0 })
+		cells := slices.DeleteFunc(slices.Clone(d.Paragraphs()), func(p sheet.Paragraph) bool { return len(writing.CellOf(p)) == 0 })
 		if len(cells) > 0 {
 			op := pick(r, "insert_row", "insert_row", "insert_column", "insert_column", "delete_row", "delete_column", "merge_cells")
 			_ = s.Request(site, nil, operation.Operation{Op: op, At: pick(r, cells...).From, After: r.IntN(2) == 0})

@@ -11,6 +11,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/structure/operation"
 	"quillmesh.dev/quillmesh/internal/core/structure/property"
 	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/formats/docx/internal/wordfile"
 )
 
 func (n *talks) notices() string {
@@ -189,7 +190,7 @@ func TestTheTermsKeepTheirFooterWhenTheLastSectionGoesOrMoves(t *testing.T) {
 		n := exchange(t, fileOfSections(t, "cover", "terms", "forecast"), fileOfSections(t, strings.Fields(theirs)...))
 		sent, _ := n.read(n.sent)
 		returned, _ := n.read(n.theirs)
-		n.want("the pairs with "+theirs, pairSections(sent.headers, returned.headers), wanted)
+		n.want("the pairs with "+theirs, wordfile.PairSections(sent.Headers, returned.Headers), wanted)
 	}
 }
 

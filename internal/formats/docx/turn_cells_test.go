@@ -10,6 +10,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/structure/operation"
+	"quillmesh.dev/quillmesh/internal/formats/docx/internal/receiving"
 	"quillmesh.dev/quillmesh/internal/ooxml/story"
 )
 
@@ -202,7 +203,7 @@ func TestARowThatStopsShortKeepsItsCellsInTheirColumns(t *testing.T) {
 
 	for _, c := range [][2]string{{short, row("", para(plain("ten")), para(plain("Rent")), para())}, {row(`<w:gridBefore w:val="2"/>`, para(plain("ten"))), filled}} {
 		n = exchange(t, fileOfRows(head+c[0]), fileOfRows(head+c[1]))
-		n.want("whether a move to another column is listed", slices.Contains(n.changes(), "Counterparty (outdated): "+cannotTake("the column of “ten”")), true)
+		n.want("whether a move to another column is listed", slices.Contains(n.changes(), "Counterparty (outdated): "+receiving.CannotTake("the column of “ten”")), true)
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/structure/read"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/formats/docx/internal/receiving"
 	"quillmesh.dev/quillmesh/internal/formats/redline"
 	"quillmesh.dev/quillmesh/internal/ooxml/story"
 )
@@ -42,7 +43,7 @@ func (n *talks) read(file []byte) (*Reading, error) {
 }
 
 func (n *talks) turn() Turn {
-	turn := Turn{As: ourFirm, UnixMS: 1_800_000_000_000 + int64(n.steps)*60_000, Mark: Mark{"D", fmt.Sprint("T", n.steps)}, ImportIsOurs: n.importIsOurs}
+	turn := Turn{As: ourFirm, UnixMS: 1_800_000_000_000 + int64(n.steps)*60_000, Mark: Mark{Document: "D", Turn: fmt.Sprint("T", n.steps)}, ImportIsOurs: n.importIsOurs}
 	if n.theirs != nil {
 		turn.Theirs = func() (*Reading, error) { return n.read(n.theirs) }
 	}
@@ -93,7 +94,7 @@ func (n *talks) receive(file []byte) ReplyCounts {
 	n.log(0, edit)
 	n.theirs = file
 	for _, s := range n.at(0).Suggestions {
-		if strings.HasPrefix(s.Reason, notTheirWording) {
+		if strings.HasPrefix(s.Reason, receiving.NotTheirWording) {
 			n.Fatalf("step %d: the self-check objects: %s", n.steps, s.Reason)
 		}
 	}

@@ -10,6 +10,8 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/structure/operation"
+	"quillmesh.dev/quillmesh/internal/formats/docx/internal/sending"
+	"quillmesh.dev/quillmesh/internal/formats/docx/internal/writing"
 	"quillmesh.dev/quillmesh/internal/ooxml/story"
 )
 
@@ -78,11 +80,11 @@ func TestATurnSaysWhichUndecidedChangesItWouldReject(t *testing.T) {
 	first := notedFile(t, noted("Fees are due.", 1), plain("In euros."))
 	n := exchange(t, first, notedFile(t, noted("Costs are due.", 1), plain("In euros.")))
 	n.replace("Fees", "Dues")
-	n.want("what is rejected once it is outdated", n.preview().Overruled, []Overruled{{SentRemark{Counterparty, "replace “Fees” with “Costs”"}, true}})
+	n.want("what is rejected once it is outdated", n.preview().Overruled, []sending.Overruled{{SentRemark: sending.SentRemark{Author: Counterparty, Text: "replace “Fees” with “Costs”"}, Outdated: true}})
 
 	n = movedTableWithTheirRow(t)
 	n.sendLawfully()
-	n.want("what no file can show", n.previewed.Displaced(), []Overruled{{SentRemark{Counterparty, "add “Duty\nsix”"}, false}})
+	n.want("what no file can show", n.previewed.Displaced(), []sending.Overruled{{SentRemark: sending.SentRemark{Author: Counterparty, Text: "add “Duty\nsix”"}, Outdated: false}})
 }
 
 func movedTableWithTheirRow(t *testing.T) *talks {
@@ -97,7 +99,7 @@ func movedTableWithTheirRow(t *testing.T) *talks {
 }
 
 func TestAMovedNoteKeepsItsScriptsReferencesAndLinks(t *testing.T) {
-	note := plain("Up to 10") + styledRun(superscript, "6") + citation(plain("1")) + field(`HYPERLINK "https://example.com/policy"`, plain("Policy"))
+	note := plain("Up to 10") + styledRun(writing.Superscript, "6") + citation(plain("1")) + field(`HYPERLINK "https://example.com/policy"`, plain("Policy"))
 	first := notedFile(t, noted("Fees", 1)+plain(" are due."), note)
 	wantNotes := func(n *talks, file []byte, copies int) {
 		for _, kept := range []string{`superscript"/></w:rPr><w:\w+[^>]*>6<`, "REF _Ref1", "example.com/policy"} {
@@ -180,8 +182,8 @@ func TestACommentOnAClauseThatTheyMovedIsTheSameWhateverItsDate(t *testing.T) {
 func TestTheirNewWordsInANoteKeepTheirScript(t *testing.T) {
 	mark, raised := noted("Fees.", 1), regexp.MustCompile(`superscript"/></w:rPr><w:t[^>]*>([^<]*)`)
 	for _, c := range [][2]string{
-		{plain("Up to 10 units."), plain("Up to 10") + styledRun(superscript, "6") + plain(" units.")},
-		{plain("Up to 10") + styledRun(superscript, "6"), plain("Up to 10") + styledRun(superscript, "6") + plain(" units.")},
+		{plain("Up to 10 units."), plain("Up to 10") + styledRun(writing.Superscript, "6") + plain(" units.")},
+		{plain("Up to 10") + styledRun(writing.Superscript, "6"), plain("Up to 10") + styledRun(writing.Superscript, "6") + plain(" units.")},
 	} {
 		n := exchange(t, notedFile(t, mark, c[0]), notedFile(t, mark, c[1]))
 		pending := n.sendLawfully()

@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/formats/docx/internal/markup"
 	"quillmesh.dev/quillmesh/internal/ooxml"
 )
 
@@ -182,7 +183,7 @@ func tampered(r *rand.Rand, parts map[string]string, names []string, fits func(p
 			switch {
 			case local != attr[strings.IndexByte(attr, ':')+1:]:
 				return value, true
-			case len(value) == 6 && hexColor.MatchString(value), value == "auto":
+			case len(value) == 6 && markup.HexColor.MatchString(value), value == "auto":
 				return "C0FFEE", true
 			case err == nil:
 				return strconv.Itoa(3*number + 300), true
@@ -191,13 +192,13 @@ func tampered(r *rand.Rand, parts map[string]string, names []string, fits func(p
 		})
 	}
 	changed := maps.Clone(parts)
-	changed[chosen.part] = xmlHeader + rewriting(roots[chosen.part], func(each *ooxml.Node) (string, string, bool) {
+	changed[chosen.part] = markup.XMLHeader + markup.Rewriting(roots[chosen.part], func(each *ooxml.Node) (string, string, bool) {
 		if each != n {
-			return each.Tag, endTagOf(each), true
+			return each.Tag, markup.EndTagOf(each), true
 		} else if tag == "" {
 			return "", "", false
 		}
-		return tag, endTagOf(n), true
+		return tag, markup.EndTagOf(n), true
 	})
 	return zipOf(changed), fmt.Sprintf("in %s, %.200s became %.200q", chosen.part, n.Tag, tag)
 }

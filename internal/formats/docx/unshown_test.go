@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/formats/docx/internal/wordfile"
 )
 
 // wantOnlyShown looks through every part of what goes out of a draft of ours, over two rounds.
@@ -99,9 +100,9 @@ func TestAFormKeepsOnlyWhatItShows(t *testing.T) {
 }
 
 func TestAnExportCountsOnFromEveryRevisionOfItsFile(t *testing.T) {
-	earlier := fmt.Sprintf(`<w:rPrChange w:id="%d" w:author="Ann"><w:rPr/></w:rPrChange>`, firstRevision+1)
+	earlier := fmt.Sprintf(`<w:rPrChange w:id="%d" w:author="Ann"><w:rPr/></w:rPrChange>`, wordfile.FirstRevision+1)
 	o := open(t, bodyFile(para(textBoxOf(styledRun("<w:b/>"+earlier, "Fees")))+para(plain("Tax"))))
 	from, _ := o.find("Tax")
 	o.suggest("Ben", text.Patch{At: from, Insert: "No "})
-	o.want("the changes with that ID", strings.Count(partsOf(t, o.export(false))[mainPart], fmt.Sprint(firstRevision+1)), 1)
+	o.want("the changes with that ID", strings.Count(partsOf(t, o.export(false))[mainPart], fmt.Sprint(wordfile.FirstRevision+1)), 1)
 }

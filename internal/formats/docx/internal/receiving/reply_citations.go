@@ -1,0 +1,69 @@
+package receiving
+
+import (
+	"slices"
+	"sort"
+	"strings"
+
+	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/structure/read"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/formats/docx/internal/writing"
+)
+
+// recordCitations takes each reference that they have typed to mean the clause that has its number once all their words are accepted.
+func (r *receiver) recordCitations() {
+	withNumbers := map[[3]int]*vocab.Tracked{}
+	for _, c := range r.changes {
+		if strings.ContainsAny(c.Tracked.Inserted.Text, "0123456789IVXLC") {
+			withNumbers[[3]int{c.From, c.To, c.Tracked.Order}] = &c.Tracked
+		}
+	}
+	if len(withNumbers) == 0 {
+		return
+	}
+	changes, accepted := r.withAllAccepted()
+	witnesses, growth := read.Open(accepted).Witnesses(), 0
+	for _, c := range changes {
+		tracked, from := withNumbers[[3]int{c.From, c.To, c.Order}], c.From+growth
+		to := from + c.Inserted.Len()
+		growth = to - c.To
+		for _, w := range witnesses[sort.Search(len(witnesses), func(i int) bool { return witnesses[i].To > from }):] {
+			if tracked == nil || w.From >= to {
+				break
+			}
+			if isRenumbered := w.From <= from; isRenumbered || !w.Disagrees { // Otherwise they may only have moved one that is now out of date.
+				place := sheet.Place{State: sheet.Firm, At: min(w.To, to) - from, Side: text.Left, Order: c.Order + len(tracked.Inserted.Objects)}
+				witness := sheet.Object{ID: r.plan.NewID(), Place: place}
+				r.plan.SetContent(witness.ID, w.Content)
+				tracked.Inserted.Objects = append(tracked.Inserted.Objects, witness)
+				slices.SortStableFunc(tracked.Inserted.Objects, func(a, b sheet.Object) int { return a.At - b.At })
+			}
+		}
+	}
+}
+
+// withAllAccepted gives their pending changes of words, in order, and the sheet that accepting those leaves.
+// It is worked out once, unless dropRepeats changes which those are.
+func (r *receiver) withAllAccepted() ([]*writing.Alteration, *sheet.Sheet) {
+	if r.accepted != nil {
+		return r.pending, r.accepted
+	}
+	staying := slices.DeleteFunc(slices.Clone(r.earlier), func(s *review.Suggestion) bool { return !r.stays[s] || s.Outdated })
+	ofWords := slices.DeleteFunc(append(staying, r.Made...), func(s *review.Suggestion) bool { return s.Guards[0].Effect != "" || isMadeOutdated(s) })
+	changes, _ := writing.AlterationsOf(r.ctx, r.agreed.Doc, nil, ofWords)
+	accepted := sheet.NewPlan(r.plan.Sheet, "", writing.UnloggedKey+2) // Plans that lie on each other need keys of their own.
+	for _, c := range slices.Backward(changes) {
+		c.Accept(accepted, c.From, c.To)
+	}
+	r.pending, r.accepted = changes, accepted.Sheet
+	return r.pending, r.accepted
+}
+
+// isMadeOutdated is true of what suggestOutdated makes.
+func isMadeOutdated(s *review.Suggestion) bool {
+	g := s.Guards[0]
+	return g.From == g.To && g.Words != "" && s.On == ""
+}
