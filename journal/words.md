@@ -48,3 +48,33 @@ These do not follow from it: the scenario `witness` is `second-disk`, `second-ne
 - **Words in their everyday sense:** the pool's *book* of accounts, a node's *claim* on a shard, and a person's *draft* in the editor.
 
 No stored or sent byte changed. The scenarios' transcripts differ in two phrases: `live in` is `active in`, and `an heir` is `a successor`.
+
+## Witness, mark and turn, in 0.4
+
+A review of the design found up to five meanings for each. Each word keeps the one that users or the protocol's rules see: a *witness* is a site whose votes a replica may still act on, a *mark* is a paragraph's or a note's as in Word, and a *turn* is a negotiation's.
+
+| 0.3 | today |
+| --- | --- |
+| witness (a node that saved a placement table); to witness a takeover | attester; to attest |
+| witness (the other site that adds a change of policy) | approver |
+| witness (a pin on a character of an old comment) | sentinel |
+| witness (a character of an accepted insertion, in format 11) | sample |
+| mark (a site's promise about its stamps) | bound |
+| mark (of a node, for what another site answered) | read time |
+| mark (of a patch, by which rivals find it); `model/marks` | footprint; `model/footprints` |
+| mark (an effect in the history that changes nothing) | locator |
+| mark (of a feed or a watcher) | position |
+| mark (of a ballot) | digest |
+| mark (the pin that resolves or amends a comment) | update |
+| mark (within a name or a key), as in `VersionMark` | separator, prefix or suffix |
+| turn (of a node's loop, a replica or the pool's steering) | cycle |
+| turn (at heavy work, in memory or on a link); the package `turns` | slot; `slots` |
+| turn (of a claim or a load in the placement table) | generation |
+
+We chose *cycle* over *round*, which a ballot, a round trip and `verify` already use. Scenarios and mutants follow the table: `mark-amid-a-turn` is `bound-amid-a-cycle`. A scenario's `begin unmarked` is `begin no-notices`.
+
+These kept their names:
+
+- **What is stored, sent or scraped:** the metric `quillmesh_loop_turn_seconds`, the known issue `witness-1`, and the API's `unmarked`, `end_mark` and `"how": "mark"`. Fields of the `.proto` files have new names and their old numbers.
+- **Everyday English:** to take turns, in turn, to turn on, and to mark something as stale, old, dirty or from a file. So does the *mark* of a test that shows an open bug.
+- **Three names that the Word code shares,** which was being split at the time: `docx.Mark` (a file's label), `read.Witness` (what a typed reference means) and `review.UntrackedMark`.

@@ -20,16 +20,16 @@ type bottleneck struct {
 // catchUp is how much unused time a bottleneck makes up for, so that late wakeups do not narrow it.
 const catchUp = 5 * time.Millisecond
 
-// turnBytes is the most that one connection sends in its turn, however many writes that was.
-const turnBytes = 64 << 10
+// slotBytes is the most that one connection sends in its slot, however many writes that was.
+const slotBytes = 64 << 10
 
-// write sends each piece when its turn has passed. A nil bottleneck sends them all at once.
+// write sends each piece when its slot has passed. A nil bottleneck sends them all at once.
 func (b *bottleneck) write(to io.Writer, buffers net.Buffers) error {
 	if b == nil {
 		_, err := buffers.WriteTo(to)
 		return err
 	}
-	for data := range slices.Chunk(bytes.Join(buffers, nil), turnBytes) {
+	for data := range slices.Chunk(bytes.Join(buffers, nil), slotBytes) {
 		time.Sleep(time.Until(b.reserve(len(data))))
 		if _, err := to.Write(data); err != nil {
 			return err

@@ -142,14 +142,14 @@ func (w *writeSizes) Write(data []byte) (int, error) {
 }
 
 // Otherwise a connection with many small messages would get far less than its share beside large ones.
-func TestSmallWritesThatAreDueShareOneTurnInABottleneck(t *testing.T) {
-	var turns writeSizes
+func TestSmallWritesThatAreDueShareOneSlotInABottleneck(t *testing.T) {
+	var slots writeSizes
 	small := slices.Repeat(net.Buffers{make([]byte, 1<<10)}, 100)
-	if err := (&bottleneck{bytesPerSecond: 100 << 20}).write(&turns, small); err != nil {
+	if err := (&bottleneck{bytesPerSecond: 100 << 20}).write(&slots, small); err != nil {
 		t.Fatal(err)
 	}
-	if !slices.Equal(turns, writeSizes{64 << 10, 36 << 10}) {
-		t.Errorf("it took %d turns", len(turns))
+	if !slices.Equal(slots, writeSizes{64 << 10, 36 << 10}) {
+		t.Errorf("it took %d slots", len(slots))
 	}
 }
 

@@ -58,8 +58,8 @@ const Shards = 64
 // Shard is a set of documents that share logs, views and an allotment of tokens.
 type Shard uint16
 
-// VersionMark stands between the names of a document and of a version, in the name of the companion that holds that version.
-const VersionMark = "~v~"
+// VersionSeparator stands between the names of a document and of a version, in the name of the companion that holds that version.
+const VersionSeparator = "~v~"
 
 // ShardOf places a document. Whatever follows a '~' is ignored, so that the
 // system's own companions of a document, which no client can name, sit beside it.

@@ -44,8 +44,8 @@ func (n *Node) awaited(shards []ShardStatus, layout *directory.Layout) (awaited 
 	return awaited
 }
 
-// silentWitnesses names the other silent nodes of the two sites that have retired the third in a shard that waits.
-func (n *Node) silentWitnesses(s *Status, layout *directory.Layout) (sentences []string) {
+// silentAttesters names the other silent nodes of the two sites that have retired the third in a shard that waits.
+func (n *Node) silentAttesters(s *Status, layout *directory.Layout) (sentences []string) {
 	var pledged mesh.SiteSet
 	now := n.clock.Now()
 	for _, shard := range s.Shards {

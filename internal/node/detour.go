@@ -55,7 +55,7 @@ type outcome[A any] struct {
 // onDoc spares the usual request the making of its terms.
 func (m Method[Q, A]) onDoc(ctx context.Context, n *Runtime, doc string, question Q) (o outcome[A]) {
 	shard, began := mesh.ShardOf(doc), n.clock.Now()
-	if !n.servesPlainly(shard) || !m.versioned && n.mayHaveMissedMarks(began) || n.marks[shard].of(doc).read() != 0 {
+	if !n.servesPlainly(shard) || !m.versioned && n.mayHaveMissedReadTimes(began) || n.readTimes[shard].of(doc).read() != 0 {
 		return m.route(ctx, n, shard, []string{doc}, question)
 	}
 	if o.answer, o.err = m.At(ctx, n, nil, question); !m.mayGoOn(o.err) {
@@ -91,17 +91,17 @@ func (m Method[Q, A]) mayGoOn(err error) bool {
 	return err != nil && (Left(err) || Interrupted(err) || m.repeatable && err == rpc.ErrUnreachable)
 }
 
-// atOwnHost asks a host at this site, under this node's marks.
+// atOwnHost asks a host at this site, under this node's read times.
 func (m Method[Q, A]) atOwnHost(ctx context.Context, n *Runtime, c *directory.Peer, t terms, question Q, late func()) (A, error) {
 	if t.versioned = m.versioned; !m.versioned {
-		t.after = n.markOf(t.subject)
+		t.after = n.readTimeOf(t.subject)
 	}
 	if t.after != 0 && n.isCutOff(t.Shards) {
-		t.whole = n.wholeMarksOf(t.subject)
+		t.whole = n.wholeReadTimesOf(t.subject)
 	}
 	answer, err := m.under(ctx, n, c, t, question, late)
 	if err == nil && t.after != 0 && t.whole == nil && !staysAtSite(ctx) {
-		n.clearMarks(t.subject, t.after)
+		n.clearReadTimes(t.subject, t.after)
 	}
 	return answer, err
 }

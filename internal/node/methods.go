@@ -11,9 +11,9 @@ var (
 	methodCopyPage    = Declare(141, (*Node).copyPageHere)
 	methodCloseCopy   = Declare(142, (*Node).closeCopyHere)
 	methodFormat      = Declare(143, (*Node).formatHere)
-	methodMark        = Declare(144, (*Runtime).markHere)
+	methodSetReadTime = Declare(144, (*Runtime).setReadTimeHere)
 	methodPayload     = Declare(145, (*Node).payloadHere)
-	methodMarkedSince = Declare(146, (*Runtime).markedSinceHere)
+	methodReadSince   = Declare(146, (*Runtime).readSinceHere)
 )
 
 // IsUnknownCall reports whether a node of an earlier build has refused a call that it lacks.

@@ -9,13 +9,13 @@ import (
 	"quillmesh.dev/quillmesh/internal/node/loop"
 	"quillmesh.dev/quillmesh/internal/node/memory"
 	"quillmesh.dev/quillmesh/internal/problem"
-	"quillmesh.dev/quillmesh/internal/turns"
+	"quillmesh.dev/quillmesh/internal/slots"
 )
 
 // decoders bring old versions back from their compact form, on half of the cores.
 var (
 	decodersAtOnce = (runtime.GOMAXPROCS(0) + 1) / 2
-	decoders       = turns.NewFairQueue(decodersAtOnce)
+	decoders       = slots.NewFairQueue(decodersAtOnce)
 )
 
 var errDecodingsQueued = problem.New(problem.Overloaded, "too many reads of old versions are queued here: try again shortly, at any site")
@@ -60,7 +60,7 @@ func admitDecoding(owner string, d *text.Decoding, room *memory.Pool) bool {
 	return d.Admit(func(weight int) bool { return room.Keep(owner, memory.Object(d, min(weight, room.Largest()))) })
 }
 
-// awaitDecoding has it done in the reader's turn, for which it queues until ctx ends.
+// awaitDecoding has it done in the reader's slot, for which it queues until ctx ends.
 // Once begun it goes on when the time is up, since other readers may share it.
 func awaitDecoding(ctx context.Context, d *text.Decoding) error {
 	go decoders.Run(ctx, memory.Owner(ctx), func() (err error) {

@@ -54,7 +54,7 @@ func readFirstVersion(t *testing.T, d *text.Doc, room *memory.Pool) loop.Answer 
 	return loop.Answer{}
 }
 
-func TestAReaderOfAnOldVersionWaitsForItsTurnOnlyUntilItIsDue(t *testing.T) {
+func TestAReaderOfAnOldVersionWaitsForItsSlotOnlyUntilItIsDue(t *testing.T) {
 	d, room := muchEdited(t), memory.NewPool(1<<30)
 	var others sync.WaitGroup
 	busy, free := make(chan struct{}), make(chan struct{})
@@ -65,7 +65,7 @@ func TestAReaderOfAnOldVersionWaitsForItsTurnOnlyUntilItIsDue(t *testing.T) {
 		<-busy
 	}
 	if _, err := tryFirstVersion(t, d, room); err != errDecodingsQueued {
-		t.Errorf("while all the turns were taken: %v", err)
+		t.Errorf("while all the slots were taken: %v", err)
 	}
 	close(free)
 	others.Wait()

@@ -36,7 +36,7 @@ func Pack(w *wire.Writer, v any, origin time.Time) { packExtended(w, v, origin, 
 
 // extension is a pb.CallExtension.
 type extension struct {
-	marks     *wholeMarks
+	readTimes *wholeReadTimes
 	leaseFrom directory.PingID
 }
 
@@ -51,8 +51,8 @@ func packExtended(w *wire.Writer, v any, origin time.Time, more extension) {
 		return
 	}
 	m := &pb.CallExtension{LeaseFrom: uint64(more.leaseFrom)}
-	if more.marks != nil {
-		m.Marks, _ = json.Marshal(more.marks)
+	if more.readTimes != nil {
+		m.ReadTimes, _ = json.Marshal(more.readTimes)
 	}
 	pb.Write(w, m)
 }
@@ -71,8 +71,8 @@ func unpackExtended(r *wire.Reader, v any, origin time.Time) (more extension, _ 
 	if data := r.Bytes(); len(data) > 0 {
 		if m := new(pb.CallExtension); proto.Unmarshal(data, m) == nil {
 			more.leaseFrom = directory.PingID(m.LeaseFrom)
-			if len(m.Marks) > 0 && json.Unmarshal(m.Marks, &more.marks) != nil {
-				more.marks = nil
+			if len(m.ReadTimes) > 0 && json.Unmarshal(m.ReadTimes, &more.readTimes) != nil {
+				more.readTimes = nil
 			}
 		}
 	}

@@ -9,7 +9,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/node/directory"
 )
 
-// keepSendingNotices sends the marks of all the node's replicas, without waking its loop.
+// keepSendingNotices sends the bounds of all the node's replicas, without waking its loop.
 func (n *Node) keepSendingNotices(ctx context.Context) {
 	timer := time.NewTimer(0)
 	for {
@@ -18,7 +18,7 @@ func (n *Node) keepSendingNotices(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		notices, wait := n.shared.Marks.Due(n.clock.Now(), n.directory.Layout().HostOf)
+		notices, wait := n.shared.Bounds.Due(n.clock.Now(), n.directory.Layout().HostOf)
 		for _, e := range notices {
 			n.links.Send(e.Node, topicNotice, e.Data)
 		}
@@ -27,7 +27,7 @@ func (n *Node) keepSendingNotices(ctx context.Context) {
 }
 
 func (n *Node) hearNotice(from *directory.Peer, notice []byte) {
-	for _, shard := range n.shared.Marks.Hear(n.clock.Now(), precedence.Envelope{Site: from.Site, Node: from.ID, Data: notice}) {
+	for _, shard := range n.shared.Bounds.Hear(n.clock.Now(), precedence.Envelope{Site: from.Site, Node: from.ID, Data: notice}) {
 		if h := n.replicas.Running(shard); h != nil {
 			h.Do(func(*replica.Replica) {}) // It only needs a step.
 		}

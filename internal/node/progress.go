@@ -14,7 +14,7 @@ const (
 	checkProgressEvery = 100 * time.Millisecond
 	// pulseEvery is how often the loop and the disk are given something to do, so that an idle node also notices that one has hung.
 	pulseEvery = time.Second
-	// stalledAfter is far beyond a slow sync or a long turn.
+	// stalledAfter is far beyond a slow sync or a long cycle.
 	stalledAfter = 5 * time.Second
 )
 

@@ -11,7 +11,7 @@ import (
 )
 
 // A barrier in time needs another site's word. So an answer to another site also says how far its replicas had come,
-// and a site that is cut off goes by that: see rule 4 in marks.go.
+// and a site that is cut off goes by that: see rule 4 in read_times.go.
 
 // reaches has, for each shard of a subject, the reach of each of its names. Any may be missing.
 type reaches map[mesh.Shard][]service.Reach
@@ -61,15 +61,15 @@ func (n *Runtime) isCutOff(shards placement.Set) bool {
 	return true
 }
 
-// wholeMarks is all that a node's marks know of a subject. Its instants are by a clock that read Now.
-type wholeMarks struct {
+// wholeReadTimes is all that a node's read times know of a subject. Its instants are by a clock that read Now.
+type wholeReadTimes struct {
 	Now   mesh.Instant
 	Shown map[mesh.Shard][]service.Shown
 }
 
-func (n *Runtime) wholeMarksOf(s subject) *wholeMarks {
-	whole := &wholeMarks{Shown: map[mesh.Shard][]service.Shown{}}
-	n.eachMark(s, func(shard mesh.Shard, _ string, m *mark) {
+func (n *Runtime) wholeReadTimesOf(s subject) *wholeReadTimes {
+	whole := &wholeReadTimes{Shown: map[mesh.Shard][]service.Shown{}}
+	n.eachReadTime(s, func(shard mesh.Shard, _ string, m *readTime) {
 		if shown := m.shown.Load(); shown != nil {
 			whole.Shown[shard] = append(whole.Shown[shard], *shown)
 		}
@@ -79,7 +79,7 @@ func (n *Runtime) wholeMarksOf(s subject) *wholeMarks {
 }
 
 // arrive puts the instants on the receiver's clock. That can only make them later.
-func (w *wholeMarks) arrive(now mesh.Instant) {
+func (w *wholeReadTimes) arrive(now mesh.Instant) {
 	for _, all := range w.Shown {
 		for i := range all {
 			for _, at := range []*mesh.Instant{&all[i].Latest, &all[i].Unknown, &all[i].OfOthers} {

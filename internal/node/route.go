@@ -120,7 +120,7 @@ func (m Method[Q, A]) forward(ctx context.Context, n *Runtime, c *directory.Peer
 	}
 	abroad := c.Site != n.site
 	sent := time.Now()
-	options, more := rpc.Options{Late: late}, extension{marks: t.whole}
+	options, more := rpc.Options{Late: late}, extension{readTimes: t.whole}
 	if m.unanswered != nil && needsLease[Q, A](&question) {
 		ping, heardAt := c.LastPing()
 		more.leaseFrom, options.LeasedUntil = ping, new(n.clock.timeOf(heardAt).Add(leaseFor))
@@ -177,7 +177,7 @@ func (m Method[Q, A]) serve(n *Runtime, ctx context.Context, r *wire.Reader, w *
 	if err != nil {
 		return err
 	}
-	if t.whole = more.marks; t.whole != nil {
+	if t.whole = more.readTimes; t.whole != nil {
 		t.whole.arrive(n.clock.Now())
 	}
 	if more.leaseFrom != 0 {

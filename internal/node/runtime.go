@@ -42,8 +42,8 @@ type Runtime struct {
 	budget    *budget
 	policy    *policy.List
 
-	marks        [mesh.Shards]shardMarks
-	awakeAt      atomic.Int64 // when it last knew that it had missed no mark, or zero if it has no neighbour
+	readTimes    [mesh.Shards]shardReadTimes
+	awakeAt      atomic.Int64 // when it last knew that it had missed no read time, or zero if it has no neighbour
 	passingEarly atomic.Int64 // the requests that left for other sites before this node had caught up, and are still there
 	guests       guests
 	passed       atomic.Uint64 // all that other sites have taken

@@ -135,7 +135,7 @@ func (n *Node) Status(ctx context.Context) Status {
 	s.Waiting = append(s.Waiting, n.describeBadDisks(s.Shards)...)
 	s.Waiting = append(s.Waiting, describeGivenUp(s.Shards)...)
 	s.Waiting = append(s.Waiting, describeOverdue(n.overdueLeftovers.get())...)
-	s.Waiting = append(s.Waiting, n.silentWitnesses(&s, layout)...)
+	s.Waiting = append(s.Waiting, n.silentAttesters(&s, layout)...)
 	for _, node := range s.Awaited {
 		s.Waiting = append(s.Waiting, node.String())
 	}

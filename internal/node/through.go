@@ -11,7 +11,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/node/placement"
 )
 
-// While a shard has no host at this site that can answer, its requests are passed to the nearest site that can. marks.go keeps the answers in order.
+// While a shard has no host at this site that can answer, its requests are passed to the nearest site that can. read_times.go keeps the answers in order.
 
 type staysKey struct{}
 
@@ -65,24 +65,24 @@ func (m Method[Q, A]) passTo(ctx context.Context, n *Runtime, c *directory.Peer,
 		defer n.passingEarly.Add(-1)
 	}
 	answer, reached, err := m.forward(ctx, n, c, t, question, nil)
-	// A mark for a question that was lost as this site was cut off would only end its stale reads.
+	// A read time for a question that was lost as this site was cut off would only end its stale reads.
 	if !isLost(ctx, err) && !Left(err) {
 		n.passed.Add(1)
-		n.markAtSite(ctx, answered{s, reached})
+		n.setReadTimeAtSite(ctx, answered{s, reached})
 	}
 	return answer, err
 }
 
-// markAtSite does not wait for a host that is late. One that has stalled asks for the mark as it wakes: see missed_marks.go.
-func (n *Runtime) markAtSite(ctx context.Context, a answered) {
-	_, _ = n.markHere(ctx, a)
+// setReadTimeAtSite does not wait for a host that is late. One that has stalled asks for the read time as it wakes: see missed_read_times.go.
+func (n *Runtime) setReadTimeAtSite(ctx context.Context, a answered) {
+	_, _ = n.setReadTimeHere(ctx, a)
 	ctx, cancel := context.WithTimeout(ctx, directory.LateAfter)
 	defer cancel()
 	atHostsOf(n, n.site, a.Shards, func(c *directory.Peer, hosted placement.Set) (struct{}, error) {
 		if c == nil || c.Late() || c.Ended() {
 			return struct{}{}, nil
 		}
-		return methodMark.At(ctx, n, c, answered{subject{hosted, a.Docs}, a.Reaches})
+		return methodSetReadTime.At(ctx, n, c, answered{subject{hosted, a.Docs}, a.Reaches})
 	})
 }
 
@@ -91,7 +91,7 @@ func (n *Runtime) IsPassedOn(ctx context.Context, doc string) bool {
 	shard := mesh.ShardOf(doc)
 	h := n.replicas.Current(shard)
 	unready := h != nil && (!h.Condition().Serving || h.Condition().LacksTexts) || !n.isPrompt(n.Neighbour(shard))
-	return (unready || n.marks[shard].of(doc).read() != 0) && !staysAtSite(ctx)
+	return (unready || n.readTimes[shard].of(doc).read() != 0) && !staysAtSite(ctx)
 }
 
 // MayBorrow reports whether a request allows another site's words in the place of this site's own copy.

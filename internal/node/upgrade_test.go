@@ -267,7 +267,7 @@ func checkLaterStamp(t *testing.T, data string) {
 
 func hasLaterEntries(t *testing.T, n *lab.Node) bool {
 	t.Helper()
-	found, err := residue.Search(n.Data, labtest.ExtensionMark, 1)
+	found, err := residue.Search(n.Data, labtest.ExtensionText, 1)
 	must(t, err)
 	return len(found) > 0
 }

@@ -65,7 +65,7 @@ At Peak an image is now 17 µs of an edit, and three quarters of it is for confl
 
 ## How we know
 
-[`check/model/marks`](../../internal/check/model/marks) plays three sites against an oracle that compares every pair of patches by characters that are never purged. 4,000 random histories pass, and so does every history of three entries on one character (153,640 states).
+[`check/model/marks`](../../internal/check/model/footprints) plays three sites against an oracle that compares every pair of patches by characters that are never purged. 4,000 random histories pass, and so does every history of three entries on one character (153,640 states).
 Without any one of eight parts of the rule, a history fails. Our first draft had no fence: a span that opened after a purged character took in words that were inserted before it.
 
 `TestAgreesWithModel` does the same for the real text, with several patches, copies, settlements, half-done sweeps, restarts and entries of format 11. Release 0.2 wrote images in the middle of 1,200 random histories.

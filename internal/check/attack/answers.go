@@ -77,8 +77,8 @@ func listEscapes(ctx context.Context, c *client) error {
 	c.insist(ctx, 0, "PUT /v1/docs/"+doc+"/versions/a", fmt.Appendf(nil, `{"version":%q}`, version))
 	paths := []string{"/suggestions", "/versions/a", "/history", "/history/text?version=" + version, "/structure", "/search?q=%01&limit=1000&context=1000"}
 	flood(ctx, manyConnections, func(site, n int) {
-		if turn := n % (len(paths) + 1); turn < len(paths) {
-			c.ignore(ctx, site, "GET /v1/docs/"+doc+paths[turn], nil, 4*time.Second)
+		if step := n % (len(paths) + 1); step < len(paths) {
+			c.ignore(ctx, site, "GET /v1/docs/"+doc+paths[step], nil, 4*time.Second)
 		} else {
 			c.ignore(ctx, site, "POST /v1/docs/"+doc+"/catch-up", fmt.Appendf(nil, `{"since":%q}`, empty), 4*time.Second)
 		}

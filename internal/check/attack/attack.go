@@ -54,15 +54,15 @@ type Options struct {
 
 // Result is what an attack did.
 type Result struct {
-	Attack    string
-	Budget    memory.Size
-	Peak      memory.Size   // resident, of the worst node
-	Gap       time.Duration // the longest between two of a bystander's acknowledgements
-	PasteWait time.Duration // the longest that one of its pastes of 1 MB took
-	Recovery  time.Duration // from the upset until all its nodes acknowledged
-	Revoked   time.Duration // until every node refused the attacker
-	SlowTurns int           // of the nodes' loops, over 100 ms
-	Answers   map[int]int   // the attacker's, by status; 0 counts those that never came
+	Attack     string
+	Budget     memory.Size
+	Peak       memory.Size   // resident, of the worst node
+	Gap        time.Duration // the longest between two of a bystander's acknowledgements
+	PasteWait  time.Duration // the longest that one of its pastes of 1 MB took
+	Recovery   time.Duration // from the upset until all its nodes acknowledged
+	Revoked    time.Duration // until every node refused the attacker
+	SlowCycles int           // of the nodes' loops, over 100 ms
+	Answers    map[int]int   // the attacker's, by status; 0 counts those that never came
 	// Broken lists what went wrong however slow the machine was.
 	Broken []string
 }
@@ -83,7 +83,7 @@ func (r Result) Failures() []string {
 }
 
 // Heading goes above the lines that Result.String makes.
-const Heading = "attack            peak MB  gap ms  paste ms  recovery ms  revoked ms  slow turns  the attacker's answers"
+const Heading = "attack            peak MB  gap ms  paste ms  recovery ms  revoked ms  slow cycles  the attacker's answers"
 
 func (r Result) String() string {
 	var answers []string
@@ -91,7 +91,7 @@ func (r Result) String() string {
 		answers = append(answers, fmt.Sprintf("%d:%d", status, r.Answers[status]))
 	}
 	return fmt.Sprintf("%-17s %7d %7d %9d %12d %11d %11d  %s", r.Attack, r.Peak/1e6, r.Gap.Milliseconds(), r.PasteWait.Milliseconds(),
-		r.Recovery.Milliseconds(), r.Revoked.Milliseconds(), r.SlowTurns, strings.Join(answers, " "))
+		r.Recovery.Milliseconds(), r.Revoked.Milliseconds(), r.SlowCycles, strings.Join(answers, " "))
 }
 
 // run is one attack on one cluster.
@@ -182,7 +182,7 @@ func (r *run) revoke(ctx context.Context) {
 
 // measureNodes is called once for each run of the nodes' processes, or more often.
 func (r *run) measureNodes(ctx context.Context) {
-	slowTurns := 0
+	slowCycles := 0
 	for site, n := range r.cluster.Nodes {
 		usage, err := n.Usage()
 		if err != nil {
@@ -191,9 +191,9 @@ func (r *run) measureNodes(ctx context.Context) {
 		}
 		r.result.Peak = max(r.result.Peak, memory.Size(usage.Peak))
 		page := r.admin.download(ctx, site, "/metrics")
-		slowTurns += int(metric(page, "quillmesh_loop_turn_seconds_count") - metric(page, `quillmesh_loop_turn_seconds_bucket{le="0.1"}`))
+		slowCycles += int(metric(page, "quillmesh_loop_turn_seconds_count") - metric(page, `quillmesh_loop_turn_seconds_bucket{le="0.1"}`))
 	}
-	r.result.SlowTurns = max(r.result.SlowTurns, slowTurns)
+	r.result.SlowCycles = max(r.result.SlowCycles, slowCycles)
 }
 
 // metric is zero if the page has none of that name.

@@ -38,7 +38,7 @@ type document struct {
 	mirrors         [3]*mirror // nil where it is not followed
 	unwatched       *mirror    // in their place: it follows nothing, and has one view
 	owners          [3]*sender // nil where any node will do
-	turn            atomic.Uint32
+	nextSender      atomic.Uint32
 }
 
 // route returns the site for an edit's nth attempt: the nearest that seems well, then each other in turn.
@@ -66,7 +66,7 @@ func (d *document) source(s *site, now time.Duration) *mirror {
 func (d *document) sender(s *site) *sender {
 	l := d.owners[s.index]
 	for tries := 0; tries < len(s.senders) && (l == nil || l.failedLately()); tries++ {
-		l = s.senders[int(d.turn.Add(1))%len(s.senders)]
+		l = s.senders[int(d.nextSender.Add(1))%len(s.senders)]
 	}
 	return l
 }

@@ -50,8 +50,8 @@ type site struct {
 	disk     *kvtest.Disk
 	board    *pool.Board
 	gate     *pool.Gate
-	marks    *precedence.Node
-	markAt   mesh.Instant
+	bounds   *precedence.Node
+	boundAt  mesh.Instant
 	status   replica.Status
 	wakeAt   mesh.Instant
 	versions []string // that it has answered with
@@ -62,8 +62,8 @@ func newCluster(t *testing.T) *cluster {
 	for id := range mesh.Everyone.All() {
 		s := &site{id: id, disk: kvtest.NewDisk(), board: pool.NewBoard(id, limit), gate: pool.NewGate(id, 24*time.Hour)}
 		s.board.ExpectOnly([]mesh.Shard{shard})
-		s.marks = precedence.NewNode(id, 1, 0)
-		shared := replica.NewShared(document.NewResources(1<<30, func() time.Duration { return 0 }), s.marks, replica.Capacity{})
+		s.bounds = precedence.NewNode(id, 1, 0)
+		shared := replica.NewShared(document.NewResources(1<<30, func() time.Duration { return 0 }), s.bounds, replica.Capacity{})
 		var err error
 		s.Replica, err = replica.Open(replica.Config{Site: id, Shard: shard, Disk: s.disk, Board: s.board, Shared: shared, Limit: limit,
 			Rand: rand.NewPCG(uint64(id), 0), Tuning: replica.Standard})
@@ -138,8 +138,8 @@ func (c *cluster) wait(d time.Duration) {
 			if s.wakeAt <= c.now() {
 				c.step(s)
 			}
-			if s.markAt <= c.now() {
-				c.mark(s)
+			if s.boundAt <= c.now() {
+				c.bound(s)
 			}
 		}
 	}
@@ -178,16 +178,16 @@ func (c *cluster) step(s *site) {
 	}
 }
 
-func (c *cluster) mark(s *site) {
+func (c *cluster) bound(s *site) {
 	name := func(site mesh.Site, _ mesh.Shard) string { return "ABC"[site : site+1] }
-	notices, wait := s.marks.Due(c.now(), name)
-	s.markAt = c.now().Add(wait)
+	notices, wait := s.bounds.Due(c.now(), name)
+	s.boundAt = c.now().Add(wait)
 	for _, e := range notices {
 		c.work["messages"]++
 		c.work["bytes sent"] += float64(len(e.Data))
 		to := c.sites[e.Site]
 		c.schedule(lab.Standard[s.id][to.id], func() {
-			if to.marks.Hear(c.now(), precedence.Envelope{Site: s.id, Node: name(s.id, 0), Data: e.Data}) != nil {
+			if to.bounds.Hear(c.now(), precedence.Envelope{Site: s.id, Node: name(s.id, 0), Data: e.Data}) != nil {
 				to.wakeAt = 0
 			}
 		})

@@ -13,10 +13,10 @@ import (
 const (
 	clauses        = 3000
 	sentenceLength = 120
-	longestWait    = 60 * turnsPerSecond // of an agent, for its model
+	longestWait    = 60 * cyclesPerSecond // of an agent, for its model
 )
 
-// delays are the turns from a site's logging an edit until the measured site applies it.
+// delays are the cycles from a site's logging an edit until the measured site applies it.
 var delays = [mesh.Sites]int{40, 20, 60}
 
 type load struct {
@@ -31,7 +31,7 @@ type writers struct {
 	zipf    []float64
 	starts  []int // of the clauses in the newest text, and then its length
 	typists []typist
-	due     [longestWait + turnsPerSecond][]*text.Edit // a ring of turns
+	due     [longestWait + cyclesPerSecond][]*text.Edit // a ring of cycles
 	now     int
 	made    int
 }
@@ -58,16 +58,16 @@ func (w *writers) words(length int) string {
 	return string(words)
 }
 
-// turn has some writers read the newest text, and returns the edits that arrive now.
-func (w *writers) turn(before func(turns int) mesh.Vector) []*text.Edit {
-	for w.now++; w.made < w.now*w.rate/turnsPerSecond; w.made++ {
+// cycle has some writers read the newest text, and returns the edits that arrive now.
+func (w *writers) cycle(before func(cycles int) mesh.Vector) []*text.Edit {
+	for w.now++; w.made < w.now*w.rate/cyclesPerSecond; w.made++ {
 		e := &text.Edit{Site: mesh.Site(w.IntN(mesh.Sites)), Base: before(0), Key: w.Uint64()}
 		if e.Author.Name = "writer-" + strconv.Itoa(w.IntN(w.authors)); w.guestEvery > 0 && w.made%w.guestEvery == 0 {
 			e.Author.Name = "guest"
 		}
 		patch, wait := w.draft()
 		e.ID, e.Patches = e.Author.Name+":"+strconv.Itoa(w.made/w.authors), []text.Patch{patch}
-		if w.send(e, wait); wait > turnsPerSecond && w.IntN(700) == 0 {
+		if w.send(e, wait); wait > cyclesPerSecond && w.IntN(700) == 0 {
 			retry := *e
 			retry.Site = (e.Site + 1) % mesh.Sites
 			w.send(&retry, wait)
@@ -82,8 +82,8 @@ func (w *writers) turn(before func(turns int) mesh.Vector) []*text.Edit {
 }
 
 func (w *writers) send(e *text.Edit, wait int) {
-	turn := (w.now + wait + delays[e.Site]) % len(w.due)
-	w.due[turn] = append(w.due[turn], e)
+	cycle := (w.now + wait + delays[e.Site]) % len(w.due)
+	w.due[cycle] = append(w.due[cycle], e)
 }
 
 func (w *writers) draft() (p text.Patch, wait int) {
@@ -133,7 +133,7 @@ func (w *writers) keystroke(t *typist) text.Patch {
 	return text.Patch{At: from + t.offset - 1, Insert: w.words(5)[:1]}
 }
 
-// follow moves the clauses by a turn's changes.
+// follow moves the clauses by a cycle's changes.
 func (w *writers) follow(changes []text.Change) {
 	for _, change := range changes {
 		for _, p := range slices.Backward(change.Patches) {

@@ -146,6 +146,6 @@ func (p *process) answerProbe(prober *process, address replica.Address, sentAt m
 		for i, h := range to.hosted {
 			h.slot.Probed(&clock, p.site.id, &statuses[i], sentAt)
 		}
-		to.turn()
+		to.cycle()
 	}})
 }

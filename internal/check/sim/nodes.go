@@ -68,7 +68,7 @@ func (g *groups) start(m *machine) {
 	n.replicas = reconciler.New(reconciler.Config{Directory: n.directory, Copies: copies, States: states, Log: slog.New(slog.DiscardHandler)}, n)
 	n.links = newLinks(n)
 	n.every(reconciler.StepEvery, func() { n.replicas.Step() })
-	n.keepMarking(n.hostOfShard, n.sendMarks)
+	n.keepSendingBounds(n.hostOfShard, n.sendBounds)
 	round := 0
 	n.every(directory.ProbeEvery, func() {
 		n.directory.ProbeRound(round)
@@ -148,7 +148,7 @@ func (n *node) SendPing(to *directory.Peer, message []byte) {
 func (n *node) SendPong(to *directory.Peer, message []byte) {
 	n.send(to.ID, func(at *node, from *directory.Peer) {
 		at.directory.HearPong(from, message)
-		at.turn()
+		at.cycle()
 	})
 }
 
@@ -210,8 +210,8 @@ func (n *node) Open(shard mesh.Shard, role *reconciler.Role) *member {
 	r, err := replica.Open(replica.Config{
 		Site: n.machine.site, Shard: shard, Disk: n.disk, Board: n.board, Shared: n.shared, Limit: w.setup.Limit,
 		Rand: rand.NewPCG(w.rand.Uint64(), 0), Tuning: w.setup.Tuning, Learner: role.Learner(), Arrival: role.Arrival(), Sealing: n.sealing(shard),
-		IsWitnessed: func(q view.Pairing) bool {
-			return n.directory.IsWitnessed(shard, q)
+		IsAttested: func(q view.Pairing) bool {
+			return n.directory.IsAttested(shard, q)
 		},
 	})
 	if err != nil {
@@ -220,7 +220,7 @@ func (n *node) Open(shard mesh.Shard, role *reconciler.Role) *member {
 	m := &member{hosted: n.newHosted(r, shard), node: n, role: role, done: make(chan struct{})}
 	m.slot = n.loop.Add(r, m)
 	n.hosted = append(n.hosted, m.hosted)
-	n.after(0, n.turn)
+	n.after(0, n.cycle)
 	return m
 }
 
@@ -311,13 +311,13 @@ func (m *member) Do(do func(*replica.Replica)) {
 	if m.err == nil {
 		do(m.Replica)
 		m.slot.Wake()
-		m.node.after(0, m.node.turn)
+		m.node.after(0, m.node.cycle)
 	}
 }
 
 func (m *member) Stop() {
 	m.slot.Stop(loop.ErrStopped)
-	m.node.after(0, m.node.turn)
+	m.node.after(0, m.node.cycle)
 }
 
 func (m *member) Stopped(why error) {

@@ -10,7 +10,7 @@ import (
 func TestBugTwoOldDisksLoseAnEditThatTheThirdSiteNeverHeardOf(t *testing.T) {
 	known.Limit(t, "known-22", "stale: a fresh read")
 	_, play := script(t)
-	play(`begin unmarked
+	play(`begin no-notices
 		wait 1s
 		backup A as=a
 		backup B as=b

@@ -48,8 +48,8 @@ type process struct {
 	forward func(mesh.Shard) *process
 
 	loop    *loop.Loop
-	turning bool
-	turnAt  time.Duration // when its timer fires
+	inCycle bool
+	cycleAt time.Duration // when its timer fires
 	commits []*kv.Batch   // under way
 
 	tookSeal  [mesh.Shards]bool
@@ -104,15 +104,15 @@ func (w *World) launch(role **process, s *site, disk *disk) {
 		p.spendOtherShards()
 	}
 	p.beat()
-	if !w.setup.Unmarked {
-		p.keepMarking(onlyHost, p.sendMarks)
+	if !w.setup.LosesNotices {
+		p.keepSendingBounds(onlyHost, p.sendBounds)
 	}
 }
 
 // newShared has a stopwatch that stands still, since a core takes no virtual time.
 func (p *process) newShared() *replica.Shared {
-	marks := precedence.NewNode(p.site.id, p.w.serial+1, p.Now())
-	return replica.NewShared(document.NewResources(1<<30, func() time.Duration { return 0 }), marks, replica.Capacity{Disk: p.site.room})
+	bounds := precedence.NewNode(p.site.id, p.w.serial+1, p.Now())
+	return replica.NewShared(document.NewResources(1<<30, func() time.Duration { return 0 }), bounds, replica.Capacity{Disk: p.site.room})
 }
 
 func (p *process) open(shard mesh.Shard) {
@@ -215,22 +215,22 @@ func (p *process) kill() {
 // step follows an input to one replica.
 func (p *process) step(h *hosted) {
 	h.slot.Wake()
-	p.turn()
+	p.cycle()
 }
 
-// turn has the loop take a turn, and sets the timer for the next.
-func (p *process) turn() {
-	if p.dead || p.turning {
+// cycle has the loop run a cycle, and sets the timer for the next.
+func (p *process) cycle() {
+	if p.dead || p.inCycle {
 		return
 	}
-	p.turning = true
-	sleep := p.loop.Turn()
-	p.turning = false
-	if at := p.w.now + sleep; p.turnAt <= p.w.now || at < p.turnAt {
-		p.turnAt = at
+	p.inCycle = true
+	sleep := p.loop.Cycle()
+	p.inCycle = false
+	if at := p.w.now + sleep; p.cycleAt <= p.w.now || at < p.cycleAt {
+		p.cycleAt = at
 		p.after(sleep, func() {
-			if p.turnAt == at {
-				p.turn()
+			if p.cycleAt == at {
+				p.cycle()
 			}
 		})
 	}
@@ -246,7 +246,7 @@ func (p *process) Commit(batch kv.Batch, done func(error)) {
 		}
 		p.commits = slices.DeleteFunc(p.commits, func(b *kv.Batch) bool { return b == &batch })
 		done(p.disk.Commit(batch))
-		p.turn()
+		p.cycle()
 	}
 	p.after(p.w.upTo(p.site.syncTime), sync)
 }
@@ -268,7 +268,7 @@ func (p *process) Background(t loop.Task) {
 		t.Work()
 		p.after(p.w.spread(after), func() {
 			t.Done()
-			p.turn()
+			p.cycle()
 		})
 	})
 }

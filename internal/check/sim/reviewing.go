@@ -199,7 +199,7 @@ func (w *World) decide(at *process, p *proposal, verdict review.Act) {
 	})
 }
 
-// onNewestText reads a document. What follows runs as an event of its own, outside the replica's turn.
+// onNewestText reads a document. What follows runs as an event of its own, outside the replica's cycle.
 func (w *World) onNewestText(at *process, doc string, then func(t review.Text, version string)) {
 	w.submit(at, doc, &pendingRequest{request: &replica.Read{Doc: doc}, then: func(a replica.Answer) {
 		if a.Err == nil {
@@ -231,7 +231,7 @@ func (w *World) comment(doc string) {
 	}
 }
 
-// pinsOfOldComment records one as format 11 did, with a witness on each character between its ends. That needs no reading of the document.
+// pinsOfOldComment records one as format 11 did, with a sentinel on each character between its ends. That needs no reading of the document.
 func pinsOfOldComment(c review.Comment) []text.Pin {
 	pins := c.Pins()
 	for at := c.From + 1; at < c.To-1; at++ {

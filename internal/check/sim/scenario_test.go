@@ -27,15 +27,15 @@ func TestScenarios(t *testing.T) {
 	})
 }
 
-// A script that loses every notice of marks comes out differently with them, so here only the oracle judges it.
-func TestUnmarkedScenariosBreakNoPromiseWithMarks(t *testing.T) {
+// A script that loses every notice of bounds comes out differently with them, so here only the oracle judges it.
+func TestScenariosWithoutNoticesBreakNoPromiseWithThem(t *testing.T) {
 	datadriven.Walk(t, scenarios, func(t *testing.T, path string) {
 		script := string(must(os.ReadFile(path)))
-		if !strings.Contains(script, "begin unmarked") {
+		if !strings.Contains(script, "begin no-notices") {
 			return
 		}
 		s := newScenario()
-		datadriven.RunTestFromString(t, strings.ReplaceAll(script, "begin unmarked", "begin"), func(t *testing.T, d *datadriven.TestData) string {
+		datadriven.RunTestFromString(t, strings.ReplaceAll(script, "begin no-notices", "begin"), func(t *testing.T, d *datadriven.TestData) string {
 			s.play(t, d)
 			return d.Expected
 		})
@@ -167,7 +167,7 @@ func scenarioSetup(c command) Setup {
 	}
 	return Setup{
 		Docs: []string{scenarioDoc}, Limit: mesh.Shards * c.number("pool", 1000), Period: c.duration("day", 24*time.Hour), Tuning: t,
-		Seals: slices.Contains(c.words, "sealed"), Unmarked: slices.Contains(c.words, "unmarked"),
+		Seals: slices.Contains(c.words, "sealed"), LosesNotices: slices.Contains(c.words, "no-notices"),
 		Dry: slices.Contains(c.words, "dry"), Patient: sites("patient"), Unsaved: sites("unsaved"), Keeping: sites("keeping"),
 	}
 }

@@ -71,7 +71,7 @@ func (s subject) route() string {
 	return s.doc
 }
 
-// askAbout sends a request about a setting. What follows runs as an event of its own, outside the replica's turn.
+// askAbout sends a request about a setting. What follows runs as an event of its own, outside the replica's cycle.
 func (w *World) askAbout(p *process, s subject, request replica.Request, then func(replica.Answer)) {
 	w.submit(p, s.route(), &pendingRequest{request: request, apart: true, then: func(a replica.Answer) { w.after(0, func() { then(a) }) }})
 }

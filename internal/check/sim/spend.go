@@ -71,7 +71,7 @@ func (w *World) changeBudget(doc string) {
 	})
 }
 
-// ifGranted makes a request of the pool. What follows runs as an event of its own, outside the replica's turn.
+// ifGranted makes a request of the pool. What follows runs as an event of its own, outside the replica's cycle.
 func (w *World) ifGranted(p *process, doc string, request pool.Request, then func(replica.Answer)) {
 	w.submit(p, doc, &pendingRequest{request: &replica.PoolRequest{Request: request, Doc: doc}, then: func(a replica.Answer) {
 		if a.Err == nil {

@@ -163,7 +163,7 @@ func TestRivalsRaceWhileASiteFails(t *testing.T) {
 		for range 8 {
 			from, letter := s.anySite(), s.rand.IntN(6)
 			if s.chance(0.5) {
-				s.do("hold %s>%s %s", siteName(from), siteName(s.anySite()), pick(s.World, "update", "update", "marks", ""))
+				s.do("hold %s>%s %s", siteName(from), siteName(s.anySite()), pick(s.World, "update", "update", "bounds", ""))
 			}
 			s.do("send %s %c base=first id=k:%d", siteName(from), 'a'+letter, letter/2)
 			s.run(s.spread(400 * time.Millisecond))

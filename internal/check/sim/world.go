@@ -49,31 +49,31 @@ type World struct {
 
 // Setup is what stays the same throughout a run.
 type Setup struct {
-	Docs      []string // their shards are the ones simulated,
-	AllShards bool     // unless all are
-	Dry       bool     // the others have spent their share, so that the sites can see the pool run out
-	Exits     bool     // processes are reported to have ended, truly or not
-	Seals     bool     // a process that is killed leaves a seal
-	Listings  bool     // snapshots may be partial, and sites are often wiped
-	Unmarked  bool     // every notice of marks is lost
-	Erases    bool     // clients also make, hold and erase documents of their own
-	Settings  bool     // clients also race to change settings, with requests that are held back
-	SlowTexts bool     // during the faults, a job that keeps a core busy can take seconds
-	Calls     bool     // agents call models, and documents have budgets
-	Hostile   bool     // agents misuse the IDs of their calls
-	SharedIDs bool     // they give those IDs to edits too
-	Authors   bool     // edits have several authors, and every reading's conflicts are checked
-	Reviews   bool     // clients also propose, decide and comment
-	History   bool     // clients also read the history
-	Expires   bool     // IDs expire within the run
-	Upgrades  bool     // a newer format is turned on during the faults
-	Limit     int64
-	Period    time.Duration
-	Tuning    replica.Tuning
-	QuickJobs time.Duration // the most that a quick job waits before it runs, and again before its result is used
-	Patient   mesh.SiteSet  // these sites are a little slower to drop an absent member, so that another proposes it
-	Unsaved   mesh.SiteSet  // these sites take checkpoints as seldom as a real one, whatever the others do
-	Keeping   mesh.SiteSet  // these sites keep history for ever, whatever the others do
+	Docs         []string // their shards are the ones simulated,
+	AllShards    bool     // unless all are
+	Dry          bool     // the others have spent their share, so that the sites can see the pool run out
+	Exits        bool     // processes are reported to have ended, truly or not
+	Seals        bool     // a process that is killed leaves a seal
+	Listings     bool     // snapshots may be partial, and sites are often wiped
+	LosesNotices bool     // every notice of bounds is lost
+	Erases       bool     // clients also make, hold and erase documents of their own
+	Settings     bool     // clients also race to change settings, with requests that are held back
+	SlowTexts    bool     // during the faults, a job that keeps a core busy can take seconds
+	Calls        bool     // agents call models, and documents have budgets
+	Hostile      bool     // agents misuse the IDs of their calls
+	SharedIDs    bool     // they give those IDs to edits too
+	Authors      bool     // edits have several authors, and every reading's conflicts are checked
+	Reviews      bool     // clients also propose, decide and comment
+	History      bool     // clients also read the history
+	Expires      bool     // IDs expire within the run
+	Upgrades     bool     // a newer format is turned on during the faults
+	Limit        int64
+	Period       time.Duration
+	Tuning       replica.Tuning
+	QuickJobs    time.Duration // the most that a quick job waits before it runs, and again before its result is used
+	Patient      mesh.SiteSet  // these sites are a little slower to drop an absent member, so that another proposes it
+	Unsaved      mesh.SiteSet  // these sites take checkpoints as seldom as a real one, whatever the others do
+	Keeping      mesh.SiteSet  // these sites keep history for ever, whatever the others do
 }
 
 func (s *Setup) tuningAt(site mesh.Site) replica.Tuning {

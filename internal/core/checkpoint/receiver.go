@@ -80,7 +80,7 @@ func (r *Receiver) GiveUpOn(donor mesh.Site) {
 // Installing reports whether a snapshot is being installed. Until that ends, nothing else may change the logs, the state or the hard state.
 func (r *Receiver) Installing() bool { return r.incoming != nil && r.incoming.installing }
 
-// Ask has a snapshot sent from one of the sites. Call it in every turn for as long as one is needed.
+// Ask has a snapshot sent from one of the sites. Call it in every cycle for as long as one is needed.
 func (r *Receiver) Ask(donors mesh.SiteSet) {
 	c := r.config
 	for site := range donors.All() {

@@ -276,7 +276,7 @@ func TestLargeSuggestionsAreDecidedOneAtATimeAndEachIsReadOnce(t *testing.T) {
 	}
 	for decided := 1; decided <= 2; decided++ {
 		if h.decide(true); len(h.inFlight) != decided || !h.pipeline.CutShort() {
-			t.Fatalf("after %d turns, %d are decided", decided, len(h.inFlight))
+			t.Fatalf("after %d cycles, %d are decided", decided, len(h.inFlight))
 		}
 	}
 	var before, after runtime.MemStats

@@ -181,7 +181,7 @@ func (l *lookups) rotate(now mesh.Instant) {
 	l.young, l.old, l.rotatedAt = map[rowKey]*row{}, l.young, now
 }
 
-// StartLookups reads the rows that Lookup has lacked, from this disk if it has them and otherwise from a peer. Call it in every turn.
+// StartLookups reads the rows that Lookup has lacked, from this disk if it has them and otherwise from a peer. Call it in every cycle.
 func (a *Archive) StartLookups() {
 	l := &a.lookups
 	if len(l.young)+len(l.old) > 0 && a.config.Now().Sub(l.rotatedAt) >= rotateEvery {

@@ -74,7 +74,7 @@ func (r *rig) open(disk kv.Disk, memory int) {
 
 func (r *rig) restart() { r.open(r.tables.Disk, r.node.limit) }
 
-// settle takes turns until there is nothing more to do.
+// settle runs cycles until there is nothing more to do.
 func (r *rig) settle() {
 	for more := true; more; {
 		r.MergeInline()

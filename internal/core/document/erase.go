@@ -149,7 +149,7 @@ func (s *Set) Erase(name string, at Position) {
 func (s *Set) bury(name string, touched mesh.Vector) {
 	e := &s.erasures
 	e.any, e.pending[name], e.fresh = true, touched, append(e.fresh, name)
-	e.originsChecked = e.originsChecked && !strings.Contains(name, mesh.VersionMark)
+	e.originsChecked = e.originsChecked && !strings.Contains(name, mesh.VersionSeparator)
 	for _, lacking := range slices.AppendSeq(slices.Collect(maps.Keys(s.gaps.text)), maps.Keys(s.gaps.givenUp)) {
 		if Covers(name, lacking) {
 			s.gaps.noteSaved(lacking, nil)

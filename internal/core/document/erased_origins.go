@@ -27,7 +27,7 @@ func (s *Set) RetryErasedOrigins() { s.erasures.originsChecked = false }
 // WithErasedOrigins lists the documents that have an erased name and several origins, or may yet be sent those. It is for a job.
 func (t Tables) WithErasedOrigins() (names []string, err error) {
 	err = t.Disk.Keys(t.Tombstones, t.Tombstones.End(), func(key []byte) bool {
-		if doc, _, isVersion := strings.Cut(t.Tombstones.NameOf(key), mesh.VersionMark); isVersion {
+		if doc, _, isVersion := strings.Cut(t.Tombstones.NameOf(key), mesh.VersionSeparator); isVersion {
 			names = append(names, doc)
 		}
 		return true

@@ -202,7 +202,7 @@ func (s *Set) enqueue(d *Document, q Queued) {
 // MergeInline merges the queued edits that are sure to be quick. Call it after applying a batch of entries.
 func (s *Set) MergeInline() {
 	for _, d := range s.active {
-		// Watchers hear of a break here, before this turn's reads, from which new watchers start.
+		// Watchers hear of a break here, before this cycle's reads, from which new watchers start.
 		if d.earlier != nil && !d.lacksText() {
 			s.dropEarlier(d)
 			s.skipQueue(d)
@@ -239,8 +239,8 @@ func (d *Document) needsDecoding(n int) bool {
 	return slices.ContainsFunc(d.queue[:n], func(q Queued) bool { return q.Payload != nil || d.text.IsCold(q.OldestBase()) })
 }
 
-// StartJobs begins whatever is too slow for the caller's goroutine. Call it at the end of a turn,
-// once the requests have had the texts. It reports whether it would like another turn soon.
+// StartJobs begins whatever is too slow for the caller's goroutine. Call it at the end of a cycle,
+// once the requests have had the texts. It reports whether it would like another cycle soon.
 func (s *Set) StartJobs() (more bool) {
 	s.mend()
 	tidied := false

@@ -22,8 +22,8 @@ var errCopyMissing = errors.New("a named version has yet to be copied")
 func (p *Past) namedVersions(parse VersionParser) (versions []mesh.Vector, err error) {
 	t, doc := p.Tables, p.Name
 	var copies []string
-	err = t.eachRecord(doc+mesh.VersionMark, func(name string, _ *pb.Document) bool {
-		isCopy := strings.HasPrefix(name, doc+mesh.VersionMark)
+	err = t.eachRecord(doc+mesh.VersionSeparator, func(name string, _ *pb.Document) bool {
+		isCopy := strings.HasPrefix(name, doc+mesh.VersionSeparator)
 		if isCopy {
 			copies = append(copies, name)
 		}
@@ -60,7 +60,7 @@ func (p *Past) savedWords(name string) (string, error) {
 
 // hasErasedName reports whether any of a document's named versions has been erased.
 func (t Tables) hasErasedName(doc string) (found bool, err error) {
-	names := t.Tombstones.Named(doc + mesh.VersionMark)
+	names := t.Tombstones.Named(doc + mesh.VersionSeparator)
 	err = t.Disk.Keys(names, kv.After(names), func([]byte) bool {
 		found = true
 		return false

@@ -28,7 +28,7 @@ type line struct {
 	squeezed int // the weight of the small texts that have gone past its head
 }
 
-// lineFront is how many loads at the head of a line may look for room. That bounds the work of a turn.
+// lineFront is how many loads at the head of a line may look for room. That bounds the work of a cycle.
 const lineFront = 64
 
 // join adds a load to the line, or keeps its place. It returns those ahead of it, and whether it is at the front.
@@ -113,12 +113,12 @@ func (r *Resources) ifLarge(weight int) int {
 	return 0
 }
 
-// reserve sets aside the memory for a load, and reports whether there is enough. If not, a load that is wanted should ask again in each turn.
+// reserve sets aside the memory for a load, and reports whether there is enough. If not, a load that is wanted should ask again in each cycle.
 // One that nobody waits for pushes out only idle texts.
 func (r *Resources) reserve(d *Document, wanted bool, now mesh.Instant) bool {
 	var fits bool
 	if wanted {
-		fits = r.takeTurn(d, now)
+		fits = r.takeSlot(d, now)
 	} else {
 		r.loads.dropStale(now)
 		fits = len(r.loads.waiting) == 0 && (r.unloadIdle(r.roomFor(d.weight), d, now) || len(r.residents) == 0)
@@ -130,8 +130,8 @@ func (r *Resources) reserve(d *Document, wanted bool, now mesh.Instant) bool {
 	return fits
 }
 
-// takeTurn reports whether a wanted text may be loaded now.
-func (r *Resources) takeTurn(d *Document, now mesh.Instant) bool {
+// takeSlot reports whether a wanted text may be loaded now.
+func (r *Resources) takeSlot(d *Document, now mesh.Instant) bool {
 	if r.isLarge(d.weight) && !r.makeRoomAmongLarge(d, now) {
 		r.loads.leave(d)
 		return false
@@ -208,7 +208,7 @@ func (r *Resources) unloadInUse(bytes int, keep *Document, now mesh.Instant) boo
 	if r.large > r.largePart() {
 		r.unloadUntil(r.unloadableLarge(keep, now), func() bool { return fits() || r.large <= r.largePart() })
 	}
-	small := r.unloadable(keep, func(d *Document) bool { return !r.isLarge(r.residents[d].weight) && r.hadItsTurn(d, now) })
+	small := r.unloadable(keep, func(d *Document) bool { return !r.isLarge(r.residents[d].weight) && r.hadItsSlot(d, now) })
 	slices.SortStableFunc(small, r.byWeight)
 	r.unloadUntil(small, fits)
 	return fits()
@@ -216,13 +216,13 @@ func (r *Resources) unloadInUse(bytes int, keep *Document, now mesh.Instant) boo
 
 // unloadableLarge lists the large texts that could leave now, the heaviest first.
 func (r *Resources) unloadableLarge(keep *Document, now mesh.Instant) []*Document {
-	large := r.unloadable(keep, func(d *Document) bool { return r.isLarge(r.residents[d].weight) && r.hadItsTurn(d, now) })
+	large := r.unloadable(keep, func(d *Document) bool { return r.isLarge(r.residents[d].weight) && r.hadItsSlot(d, now) })
 	slices.SortStableFunc(large, func(a, b *Document) int { return r.byWeight(b, a) })
 	return large
 }
 
-// hadItsTurn is true of every text once the memory is far over its limit, as it is if they weigh more than their records said.
-func (r *Resources) hadItsTurn(d *Document, now mesh.Instant) bool {
+// hadItsSlot is true of every text once the memory is far over its limit, as it is if they weigh more than their records said.
+func (r *Resources) hadItsSlot(d *Document, now mesh.Instant) bool {
 	return now.Sub(r.residents[d].since) >= inUseFor || r.counted() > r.limit+r.limit/8
 }
 

@@ -27,16 +27,16 @@ func (c *crowd) add(prefix string, count, size int) {
 	}
 }
 
-// longestWaits asks for every text in every turn, for a minute. It gives the longest that each was not to be had.
+// longestWaits asks for every text in every cycle, for a minute. It gives the longest that each was not to be had.
 func (c *crowd) longestWaits() map[string]time.Duration {
-	const turn = 50 * time.Millisecond
+	const cycle = 50 * time.Millisecond
 	waiting, longest := map[string]time.Duration{}, map[string]time.Duration{}
-	for range time.Minute / turn {
-		c.clock.Instant = c.clock.Instant.Add(turn)
+	for range time.Minute / cycle {
+		c.clock.Instant = c.clock.Instant.Add(cycle)
 		c.SetTime(c.clock)
 		for _, name := range c.names {
 			d := c.Get(name)
-			waiting[name] += turn
+			waiting[name] += cycle
 			if t, _ := c.Text(d, d.version); t != nil {
 				waiting[name] = 0
 			}
@@ -110,7 +110,7 @@ func TestAReplayOfHistoryKeepsNotEvenTheHeaviestTextOut(t *testing.T) {
 	r.add("tiny", 2, 100)
 	r.add("contract", 1, crowdBudget*8/10)
 	r.node.CountReplay(crowdBudget*8/10, r.clock.Instant)
-	for _, name := range r.names[:2] { // Their turns do not end together.
+	for _, name := range r.names[:2] { // Their slots do not end together.
 		r.read(name)
 		r.pass(inUseFor / 3)
 	}

@@ -30,7 +30,7 @@ type Tuning struct {
 	CandidateEdits          uint64 // between two steps of the watermark
 
 	IdleAfter   time.Duration // until an unused document leaves memory
-	InlineTime  time.Duration // that merging may take on the caller's goroutine, for each document in each turn
+	InlineTime  time.Duration // that merging may take on the caller's goroutine, for each document in each cycle
 	MinReplay   time.Duration // below which a new image is not worth writing
 	ChunkBytes  int           // of an image
 	GrowthEdits uint64        // between two reports by TakeGrown
@@ -205,7 +205,7 @@ func (s *Set) countJob(bytes int) {
 	s.node.jobs.Add(bytes)
 }
 
-// SetTime is called at the start of each turn.
+// SetTime is called at the start of each cycle.
 func (s *Set) SetTime(now Time) {
 	if s.session.id == 0 && now.Instant != 0 {
 		s.beginSession(now)
@@ -356,8 +356,8 @@ func (s *Set) Evict() {
 	}
 	every := max(smallIdleAfter/4, 1)
 	offset := every * time.Duration(s.shard) / mesh.Shards
-	turn := func(at mesh.Instant) int64 { return int64((at.Sub(0) + offset) / every) }
-	if turn(s.now.Instant) == turn(s.evictedAt) {
+	period := func(at mesh.Instant) int64 { return int64((at.Sub(0) + offset) / every) }
+	if period(s.now.Instant) == period(s.evictedAt) {
 		return
 	}
 	s.evictedAt = s.now.Instant

@@ -95,7 +95,7 @@ func (s *Set) takeStored() map[string]*stored {
 }
 
 // Earlier returns a text from before a snapshot that includes the given version, or nil. It is only for reading.
-// If one has to be loaded, ask again in each turn.
+// If one has to be loaded, ask again in each cycle.
 func (s *Set) Earlier(d *Document, atLeast mesh.Vector) *text.Doc {
 	if d.earlier != nil && d.earlier.text != nil {
 		return d.earlier.text

@@ -24,12 +24,12 @@ const MaxTitle = 240
 const (
 	titleKind text.PinKind = 15
 	// These come before the title in its pin: the first in format 11, and the second since. No title has a control character.
-	rankedMark  = "\x01"
-	decidedMark = "\x02"
+	rankedPrefix  = "\x01"
+	decidedPrefix = "\x02"
 )
 
 // TitlePin gives a document a title. It must be its edit's only pin.
-func TitlePin(title string) text.Pin { return text.Pin{Kind: titleKind, Data: decidedMark + title} }
+func TitlePin(title string) text.Pin { return text.Pin{Kind: titleKind, Data: decidedPrefix + title} }
 
 // GivesTitle reports whether the edit's pin is a title.
 func (e *Edit) GivesTitle() bool { return len(e.Pins) == 1 && e.Pins[0].Kind == titleKind }
@@ -52,7 +52,7 @@ func (r *record) summarise(e *Edit) {
 	if !e.GivesTitle() {
 		return
 	}
-	words, decided := strings.CutPrefix(e.Pins[0].Data, decidedMark)
+	words, decided := strings.CutPrefix(e.Pins[0].Data, decidedPrefix)
 	if !decided {
 		r.replayOldTitle(e)
 		return
@@ -62,7 +62,7 @@ func (r *record) summarise(e *Edit) {
 }
 
 func (r *record) replayOldTitle(e *Edit) {
-	words, ranked := strings.CutPrefix(e.Pins[0].Data, rankedMark)
+	words, ranked := strings.CutPrefix(e.Pins[0].Data, rankedPrefix)
 	given := title{site: e.Site, number: r.version[e.Site], text: words}
 	if ranked {
 		given.rank = e.Base.Sum()

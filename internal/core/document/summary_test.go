@@ -8,7 +8,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
-func rankedPin(title string) text.Pin { return text.Pin{Kind: titleKind, Data: rankedMark + title} }
+func rankedPin(title string) text.Pin { return text.Pin{Kind: titleKind, Data: rankedPrefix + title} }
 
 func TestTitlesOfFormat11GoByCausalOrderAndNeverByTheClock(t *testing.T) {
 	titling := func(site mesh.Site, seen mesh.Vector, unixMS int64, title string) *Edit {

@@ -70,7 +70,7 @@ func (c *Cleaner) Track(run func() job.Result) func() job.Result {
 	}
 }
 
-// Advance redacts the logs in memory, if more has been erased. Call it in every turn, before the logs are written.
+// Advance redacts the logs in memory, if more has been erased. Call it in every cycle, before the logs are written.
 func (c *Cleaner) Advance(docs Documents) {
 	names := docs.TakeErased()
 	if len(names) == 0 {

@@ -72,7 +72,7 @@ func New(silence time.Duration) *Detector {
 	return d
 }
 
-// SetTime is called first in each of the replica's turns.
+// SetTime is called first in each of the replica's cycles.
 func (d *Detector) SetTime(now mesh.Instant) {
 	d.now = now
 	d.regrade()

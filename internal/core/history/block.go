@@ -66,12 +66,12 @@ func cutSpan(row []byte) (s span, rest []byte) {
 }
 
 // effect is a change to the text. At is in the text after its edit.
-// One that neither inserts nor deletes only marks the place of an edit that changed nothing there, such as one whose words a rival had deleted.
+// One that neither inserts nor deletes is a locator, which only gives the place of an edit that changed nothing there, such as one whose words a rival had deleted.
 type effect struct {
 	at, inserted, deleted int
-	// A further mark is for a piece of a patch's deletion that others' words have parted from its start, or may have from its new words.
+	// A further locator is for a piece of a patch's deletion that others' words have parted from its start, or may have from its new words.
 	further bool
-	// One may stand for all the pieces in so many characters. With onlyBounds it stands for none, and only says where the patch's marks could be.
+	// One may stand for all the pieces in so many characters. With onlyBounds it stands for none, and only says where the patch's locators could be.
 	covers     int
 	onlyBounds bool
 }
@@ -79,7 +79,7 @@ type effect struct {
 // end is in the text after its edit.
 func (f effect) end() int { return f.at + f.inserted + f.covers }
 
-func (f effect) isMark() bool { return f.inserted == 0 && f.deleted == 0 }
+func (f effect) isLocator() bool { return f.inserted == 0 && f.deleted == 0 }
 
 // In a trace, each edit begins with a number that holds its site, whether it has an entry, and how many effects follow.
 const (
@@ -88,7 +88,7 @@ const (
 	effectsShift = 3
 )
 
-// partedKind is that of no mark. What follows it is an edit's parted replacements.
+// partedKind is that of no locator. What follows it is an edit's parted replacements.
 const partedKind = 2
 
 // add takes the next edit. Its parted replacements and its entry may be nil.
@@ -101,7 +101,7 @@ func (b *block) add(edit *document.Edit, effects []effect, p *parted, e *Entry) 
 		b.trace.Count(f.at - last)
 		b.trace.Count(f.inserted)
 		b.trace.Count(f.deleted)
-		if f.isMark() {
+		if f.isLocator() {
 			b.trace.Count(f.covers<<2 | int(flag(f.onlyBounds, 2)|flag(f.further, 1)))
 		}
 		last = f.at
@@ -174,7 +174,7 @@ func (s *steps) decode(trace []byte) {
 		for range min(head>>effectsShift, len(trace)) {
 			at += number()
 			f := effect{at: at, inserted: number(), deleted: number()}
-			if f.isMark() {
+			if f.isLocator() {
 				kind := number()
 				if kind == partedKind {
 					edit.parted = readParted(r)

@@ -171,9 +171,9 @@ func (d *detour) goBack(s *steps, version, point mesh.Vector) error {
 			break
 		}
 		name := dot{edit.site, d.reached[edit.site]}
-		// Where an edit has a mark may depend on rivals or copies that the version lacks.
+		// Where an edit has a locator may depend on rivals or copies that the version lacks.
 		disturbs := func(f effect) bool {
-			return touches(f) && (name.number > version[name.site] || d.byIndex && f.isMark())
+			return touches(f) && (name.number > version[name.site] || d.byIndex && f.isLocator())
 		}
 		if slices.ContainsFunc(s.effectsOf(edit), disturbs) {
 			return errDisturbed
@@ -198,7 +198,7 @@ func undoAround(effects []effect, r review.Range) review.Range {
 	for _, f := range effects {
 		if f.at > r.To {
 			break
-		} else if f.isMark() {
+		} else if f.isLocator() {
 			continue
 		}
 		wasAt := f.at - growth

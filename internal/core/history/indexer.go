@@ -45,8 +45,8 @@ const (
 	// maxSeenAgain bounds the words that an entry repeats because a rival deleted them first.
 	// Otherwise each of many tiny edits on an old base could cost the disk a whole document.
 	maxSeenAgain = 16 << 10
-	// maxFurtherMarks bounds an edit's further marks, for the same reason. Beyond it, one mark covers all the rest of a patch.
-	maxFurtherMarks = 4 << 10
+	// maxFurtherLocators bounds an edit's further locators, for the same reason. Beyond it, one locator covers all the rest of a patch.
+	maxFurtherLocators = 4 << 10
 	// jobBytes of entries end a job.
 	jobBytes = 8 << 20
 )
@@ -350,7 +350,7 @@ func (x *indexer) addWords(entry *Entry, e *document.Edit, outcome *text.Outcome
 	if isCopy := (entry.earlier != mesh.Vector{}); isCopy || seen != removed {
 		entry.hadRivals, entry.removed = true, cut(string(outcome.Deleted))
 	}
-	x.markPatches(e, entry, seen > maxFurtherMarks)
+	x.locatePatches(e, entry, seen > maxFurtherLocators)
 }
 
 // saveImage keeps a text as it is now.

@@ -170,7 +170,7 @@ func (k *Keeper) Remake(name string) {
 	d.damaged, d.wanted, d.usedAt, k.ready = true, true, k.clock.Now, true
 }
 
-// Advance starts the jobs that are due. Call it after the turn's requests.
+// Advance starts the jobs that are due. Call it after the cycle's requests.
 func (k *Keeper) Advance(docs *document.Set, clock Clock, tick bool) {
 	k.clock = clock
 	if k.opened.IsZero() {

@@ -179,7 +179,7 @@ func (r *rig) raceIn(format11 bool) (lookout text.PinID) {
 	return lookout
 }
 
-// A lookout in a text that forgets nothing reads the merge's own marks.
+// A lookout in a text that forgets nothing reads the merge's own footprints.
 func TestTheHistoryMissesNoRivalInARace(t *testing.T) {
 	rivals, named := 0, 0
 	seeds := []uint64{779, 74199, 74306, 82869, 98734} // In these, the order of deleted characters matters.

@@ -26,7 +26,7 @@ func (r *rig) name(version mesh.Vector) {
 	var e document.Edit
 	place := slices.Index(r.versions, version)
 	e.Patches = []text.Patch{{Insert: fmt.Sprintf("{\"version\":\"%d\"}\n%s", place, r.textAt(version))}}
-	r.docs.Apply(r.docs.Create(fmt.Sprint(r.doc.Name(), mesh.VersionMark, place), r), &e, nil, r)
+	r.docs.Apply(r.docs.Create(fmt.Sprint(r.doc.Name(), mesh.VersionSeparator, place), r), &e, nil, r)
 	r.checkpoint()
 }
 
@@ -69,7 +69,7 @@ func TestAVersionWhoseNameIsErasedExpiresThoughNobodyEdits(t *testing.T) {
 
 		var batch kv.Batch
 		tables := r.docs.Tables()
-		tables.AddErasure(&batch, fmt.Sprint(r.doc.Name(), mesh.VersionMark, slices.Index(r.versions, erased)), mesh.Vector{}, true)
+		tables.AddErasure(&batch, fmt.Sprint(r.doc.Name(), mesh.VersionSeparator, slices.Index(r.versions, erased)), mesh.Vector{}, true)
 		if err := tables.Disk.Commit(batch); err != nil {
 			r.Fatal(err)
 		}
@@ -97,7 +97,7 @@ func TestAnErasedNamesOriginGoesInMinutesWhateverTheRetention(t *testing.T) {
 			r.pass(time.Hour)
 
 			var batch kv.Batch
-			name := fmt.Sprint(r.doc.Name(), mesh.VersionMark, slices.Index(r.versions, erased))
+			name := fmt.Sprint(r.doc.Name(), mesh.VersionSeparator, slices.Index(r.versions, erased))
 			r.docs.Erase(name, r)
 			r.docs.TakeErased()
 			r.pass(time.Minute)

@@ -263,7 +263,7 @@ func (s *search) take(words *block, edit *step, earlier review.Range) (err error
 // It did if it inserted any of the range, or deleted without inserting inside it or at either end. The earlier range has what that deleted.
 func undo(effects []effect, r review.Range) (earlier review.Range, touched bool) {
 	earlier = r
-	growth, marked := 0, review.Range{From: math.MaxInt}
+	growth, located := 0, review.Range{From: math.MaxInt}
 	for _, f := range effects {
 		if f.at > r.To {
 			break
@@ -271,9 +271,9 @@ func undo(effects []effect, r review.Range) (earlier review.Range, touched bool)
 		end, wasAt := f.at+f.inserted, f.at-growth
 		growth += f.inserted - f.deleted
 		switch {
-		case f.isMark(): // A mark moves nothing, and may lie inside the insert before it.
+		case f.isLocator(): // A locator moves nothing, and may lie inside the insert before it.
 			if f.end() >= r.From && !f.onlyBounds {
-				marked = hull(marked, review.Range{From: max(f.at, r.From), To: min(f.end(), r.To)})
+				located = hull(located, review.Range{From: max(f.at, r.From), To: min(f.end(), r.To)})
 			}
 		case f.inserted == 0 && f.at >= r.From, f.at < r.To && end > r.From:
 			touched = true
@@ -282,8 +282,8 @@ func undo(effects []effect, r review.Range) (earlier review.Range, touched bool)
 			earlier = review.Range{From: r.From - growth, To: r.To - growth}
 		}
 	}
-	if marked.From <= marked.To { // A replacement beside a mark may have the words that the mark stands for.
-		return hull(earlier, undoAround(effects, marked)), true
+	if located.From <= located.To { // A replacement beside a locator may have the words that the locator stands for.
+		return hull(earlier, undoAround(effects, located)), true
 	}
 	return earlier, touched
 }

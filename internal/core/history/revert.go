@@ -307,7 +307,7 @@ func (f *follower) attribute(deed sheet.Deed, unixMS int64) {
 func appendChanges(changes []sheet.Change, effects []effect, p *parted) []sheet.Change {
 	growth, replacedTo := 0, -1
 	for _, f := range effects {
-		if f.isMark() {
+		if f.isLocator() {
 			continue
 		}
 		changes = append(changes, sheet.Change{At: f.at - growth, Deleted: f.deleted, Inserted: f.inserted, Continues: f.deleted > 0 && f.at <= replacedTo})

@@ -53,8 +53,8 @@ func TestARangeHasAShortPieceOfALongDeletionThatARivalHadMadeToo(t *testing.T) {
 	deleteAroundTyping(t, 100_000, []int{50_001, 50_011}, "", "first", "second").wantDeletionBetweenTyping("second")
 }
 
-func TestADeletionThatARivalHadMadeTooHasFewMarks(t *testing.T) {
-	const length = 3 * maxFurtherMarks
+func TestADeletionThatARivalHadMadeTooHasFewLocators(t *testing.T) {
+	const length = 3 * maxFurtherLocators
 	var everywhere []int
 	for at := range length {
 		everywhere = append(everywhere, at)
@@ -63,12 +63,12 @@ func TestADeletionThatARivalHadMadeTooHasFewMarks(t *testing.T) {
 	reader := r.reader()
 	r.must(reader.rows.backwards(traceRows, 0, reader.Version().Sum(), func(_ span, trace []byte) (bool, error) {
 		reader.steps.decode(trace)
-		if last := reader.steps.list[len(reader.steps.list)-1]; last.end-last.start > maxFurtherMarks+3 {
+		if last := reader.steps.list[len(reader.steps.list)-1]; last.end-last.start > maxFurtherLocators+3 {
 			t.Errorf("it has %d", last.end-last.start)
 		}
 		return false, nil
 	}))
-	for _, at := range []int{2, 6 * maxFurtherMarks, 5*length - 10} {
+	for _, at := range []int{2, 6 * maxFurtherLocators, 5*length - 10} {
 		entries := r.list(reader, Query{Range: &review.Range{From: at, To: at + 6}})
 		if !slices.ContainsFunc(entries, func(e *Entry) bool { return e.Author.Name == "second" }) {
 			t.Errorf("the history at %d lacks it", at)

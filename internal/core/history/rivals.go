@@ -34,7 +34,7 @@ const (
 	wordsAfterWedge
 )
 
-// partedOf is for an edit that has just been passed, and its effects without marks. It is nil for most. Its gaps are in the text after the edit.
+// partedOf is for an edit that has just been passed, and its effects without locators. It is nil for most. Its gaps are in the text after the edit.
 // Each depends only on what has happened in it, so that a rival elsewhere, which some version may lack, changes no range's history.
 func partedOf(e *text.Edit, effects []effect, h *text.Hindsight) *parted {
 	var gaps []gap

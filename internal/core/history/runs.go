@@ -67,7 +67,7 @@ type typingRun struct {
 
 // keystrokeOf gives a run of one edit, or false if it is no keystroke. If rivals had deleted some of its words, its was is not all in the text.
 func keystrokeOf(e *Entry, effects []effect) (run typingRun, ok bool) {
-	if !e.isKeystroke() || len(effects) == 0 || effects[0].isMark() || len(effects) > 1 && !e.hadRivals {
+	if !e.isKeystroke() || len(effects) == 0 || effects[0].isLocator() || len(effects) > 1 && !e.hadRivals {
 		return run, false
 	}
 	p, ends := e.Patches[0], e.wordEnds

@@ -32,7 +32,7 @@ func (r *rig) indexedEffects() (effects [][]effect) {
 	r.must(reader.rows.backwards(traceRows, 0, reader.Version().Sum(), func(_ span, trace []byte) (bool, error) {
 		reader.steps.decode(trace)
 		for _, edit := range slices.Backward(reader.steps.list) {
-			effects = append(effects, slices.DeleteFunc(slices.Clone(reader.steps.effectsOf(edit)), effect.isMark))
+			effects = append(effects, slices.DeleteFunc(slices.Clone(reader.steps.effectsOf(edit)), effect.isLocator))
 		}
 		return true, nil
 	}))

@@ -1200,7 +1200,7 @@ func (*PolicyMessage_Ask_) isPolicyMessage_Kind() {}
 type CallExtension struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// What the asker knows of other sites' answers, as JSON, if it is cut off from them.
-	Marks []byte `protobuf:"bytes,15,opt,name=marks,proto3" json:"marks,omitempty"`
+	ReadTimes []byte `protobuf:"bytes,15,opt,name=read_times,json=readTimes,proto3" json:"read_times,omitempty"`
 	// The receiver's ping from which the request's lease counts, or zero if it has none.
 	LeaseFrom     uint64 `protobuf:"fixed64,14,opt,name=lease_from,json=leaseFrom,proto3" json:"lease_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1237,9 +1237,9 @@ func (*CallExtension) Descriptor() ([]byte, []int) {
 	return file_internal_core_pb_node_proto_rawDescGZIP(), []int{11}
 }
 
-func (x *CallExtension) GetMarks() []byte {
+func (x *CallExtension) GetReadTimes() []byte {
 	if x != nil {
-		return x.Marks
+		return x.ReadTimes
 	}
 	return nil
 }
@@ -1255,7 +1255,7 @@ type PlacementTable_Claim struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Site          uint32                 `protobuf:"varint,1,opt,name=site,proto3" json:"site,omitempty"`
 	Shard         uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
-	Turn          uint64                 `protobuf:"varint,3,opt,name=turn,proto3" json:"turn,omitempty"`
+	Generation    uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
 	Node          []byte                 `protobuf:"bytes,4,opt,name=node,proto3" json:"node,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1305,9 +1305,9 @@ func (x *PlacementTable_Claim) GetShard() uint32 {
 	return 0
 }
 
-func (x *PlacementTable_Claim) GetTurn() uint64 {
+func (x *PlacementTable_Claim) GetGeneration() uint64 {
 	if x != nil {
-		return x.Turn
+		return x.Generation
 	}
 	return 0
 }
@@ -1322,7 +1322,7 @@ func (x *PlacementTable_Claim) GetNode() []byte {
 type PlacementTable_Load struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Turn          uint64                 `protobuf:"varint,2,opt,name=turn,proto3" json:"turn,omitempty"`
+	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	Units         uint64                 `protobuf:"varint,3,opt,name=units,proto3" json:"units,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1365,9 +1365,9 @@ func (x *PlacementTable_Load) GetShard() uint32 {
 	return 0
 }
 
-func (x *PlacementTable_Load) GetTurn() uint64 {
+func (x *PlacementTable_Load) GetGeneration() uint64 {
 	if x != nil {
-		return x.Turn
+		return x.Generation
 	}
 	return 0
 }
@@ -1931,21 +1931,25 @@ var File_internal_core_pb_node_proto protoreflect.FileDescriptor
 
 const file_internal_core_pb_node_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/core/pb/node.proto\x12\tquillmesh\x1a\x1finternal/core/pb/protocol.proto\"\xdb\x02\n" +
+	"\x1binternal/core/pb/node.proto\x12\tquillmesh\x1a\x1finternal/core/pb/protocol.proto\"\xf3\x02\n" +
 	"\x0ePlacementTable\x12\x18\n" +
 	"\afounded\x18\x01 \x01(\x06R\afounded\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\x06R\tclusterId\x127\n" +
 	"\x06claims\x18\x03 \x03(\v2\x1f.quillmesh.PlacementTable.ClaimR\x06claims\x124\n" +
-	"\x05loads\x18\x04 \x03(\v2\x1e.quillmesh.PlacementTable.LoadR\x05loads\x1aY\n" +
+	"\x05loads\x18\x04 \x03(\v2\x1e.quillmesh.PlacementTable.LoadR\x05loads\x1ae\n" +
 	"\x05Claim\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x14\n" +
-	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x12\n" +
-	"\x04turn\x18\x03 \x01(\x04R\x04turn\x12\x12\n" +
-	"\x04node\x18\x04 \x01(\fR\x04node\x1aF\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x03 \x01(\x04R\n" +
+	"generation\x12\x12\n" +
+	"\x04node\x18\x04 \x01(\fR\x04node\x1aR\n" +
 	"\x04Load\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
-	"\x04turn\x18\x02 \x01(\x04R\x04turn\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\x12\x14\n" +
 	"\x05units\x18\x03 \x01(\x04R\x05units\"\xbf\x01\n" +
 	"\x04Ping\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x12\n" +
@@ -2094,9 +2098,10 @@ const file_internal_core_pb_node_proto_rawDesc = "" +
 	"\x05stamp\x18\x06 \x01(\x06R\x05stamp\x1a!\n" +
 	"\x03Ask\x12\x1a\n" +
 	"\bproposal\x18\x01 \x01(\fR\bproposalB\x06\n" +
-	"\x04kind\"D\n" +
-	"\rCallExtension\x12\x14\n" +
-	"\x05marks\x18\x0f \x01(\fR\x05marks\x12\x1d\n" +
+	"\x04kind\"M\n" +
+	"\rCallExtension\x12\x1d\n" +
+	"\n" +
+	"read_times\x18\x0f \x01(\fR\treadTimes\x12\x1d\n" +
 	"\n" +
 	"lease_from\x18\x0e \x01(\x06R\tleaseFromB*Z(quillmesh.dev/quillmesh/internal/core/pbb\x06proto3"
 

@@ -28,7 +28,7 @@ const (
 type Ballot struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Round         uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
-	Mark          uint64                 `protobuf:"fixed64,2,opt,name=mark,proto3" json:"mark,omitempty"`
+	Digest        uint64                 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -70,9 +70,9 @@ func (x *Ballot) GetRound() uint64 {
 	return 0
 }
 
-func (x *Ballot) GetMark() uint64 {
+func (x *Ballot) GetDigest() uint64 {
 	if x != nil {
-		return x.Mark
+		return x.Digest
 	}
 	return 0
 }
@@ -627,7 +627,7 @@ func (x *View) GetAllBack() bool {
 }
 
 // Proposal is passed on by the other participants, and an earlier build drops the fields that it does not know.
-// Its ballot's mark is a digest of fields 2 to 8 as they first were: see view.Proposal.digest.
+// Its ballot's digest is of fields 2 to 8 as they first were: see view.Proposal.digest.
 type Proposal struct {
 	state         protoimpl.MessageState  `protogen:"open.v1"`
 	Ballot        *Ballot                 `protobuf:"bytes,1,opt,name=ballot,proto3" json:"ballot,omitempty"`
@@ -1781,10 +1781,10 @@ var File_internal_core_pb_protocol_proto protoreflect.FileDescriptor
 
 const file_internal_core_pb_protocol_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/core/pb/protocol.proto\x12\tquillmesh\"2\n" +
+	"\x1finternal/core/pb/protocol.proto\x12\tquillmesh\"6\n" +
 	"\x06Ballot\x12\x14\n" +
-	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x12\n" +
-	"\x04mark\x18\x02 \x01(\x06R\x04mark\"m\n" +
+	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\"m\n" +
 	"\fRegistration\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x12\n" +
 	"\x04disk\x18\x02 \x01(\x06R\x04disk\x12'\n" +

@@ -25,7 +25,7 @@ type Account struct {
 	pressedUntil mesh.Instant            // Another account's requests may wait until then for what this one gave.
 	notice       notice
 	budgetWait   budgetWait
-	inbox        inboxMark
+	inbox        inboxState
 	takesChecked bool      // The board has shown a give for every token that this log's counters have taken.
 	lossesSeen   uint64    // The board's count of losses at that time.
 	checked      uint64    // The board's digest when they were last checked in doubt, or 0 if that was in an earlier view.
@@ -79,7 +79,7 @@ func (a *Account) ForgetLogged() {
 }
 
 func (a *Account) rebuild() {
-	a.ahead, a.inbox, a.gave = a.applied.clone(), inboxMark{}, true
+	a.ahead, a.inbox, a.gave = a.applied.clone(), inboxState{}, true
 	a.takesChecked = false
 	for _, op := range a.tail {
 		a.applyAhead(op)
@@ -93,7 +93,7 @@ func (a *Account) Apply(site mesh.Site, op Op) {
 	}
 	a.applied.apply(site, op)
 	if op.kind == opGive {
-		a.gave, a.inbox = true, inboxMark{}
+		a.gave, a.inbox = true, inboxState{}
 	}
 	switch {
 	case site != a.self.Site || len(a.tail) == 0:
@@ -162,7 +162,7 @@ func (a *Account) excepted(board *Board, day Day) dateSet {
 }
 
 // moveOp returns a give or a take.
-func (a *Account) moveOp(t *turn, kind opKind, s span, peer Address, tokens int64) Op {
+func (a *Account) moveOp(t *cycle, kind opKind, s span, peer Address, tokens int64) Op {
 	op := Op{kind: kind, Day: t.day, span: s, peer: peer, Tokens: tokens}
 	if s == later {
 		op.except = a.excepted(t.Board, t.day)

@@ -102,7 +102,7 @@ func (b *Board) advanceTo(to Address, date Date) (totals [accounts]int64) {
 
 // claimAdvance takes what was given in advance for today's date, and was still in transit when the date was opened.
 // The claim opens the date in this shard, so every later take leaves it alone.
-func (a *Account) claimAdvance(t *turn) {
+func (a *Account) claimAdvance(t *cycle) {
 	own, known := a.ahead.calendar.advanceOn(t.day.Date())
 	if !known {
 		return

@@ -73,7 +73,7 @@ func (a *Account) Asked(now mesh.Instant, ask Ask) {
 
 // answer gives what it can, to the longest waiting first. An ask for waiting
 // requests stands until it is met, so that tokens on their way here are sent on.
-func (a *Account) answer(t *turn) {
+func (a *Account) answer(t *cycle) {
 	slices.SortStableFunc(a.pending, func(p, q pendingAsk) int { return p.rank().compare(q.rank()) })
 	kept := a.pending[:0]
 	for _, p := range a.pending {
@@ -99,7 +99,7 @@ func (a *Account) answer(t *turn) {
 
 // give keeps its target from an account that only looks ahead, and next to
 // nothing from one whose requests wait, unless its own have waited longer.
-func (a *Account) give(t *turn, ask Ask) int64 {
+func (a *Account) give(t *cycle, ask Ask) int64 {
 	var keep int64
 	if ask.span == today {
 		keep = a.demand.imminent()
@@ -123,7 +123,7 @@ func (a *Account) give(t *turn, ask Ask) int64 {
 }
 
 // pass lets another site close a hold or a debt, or change the limit, unless this one is about to.
-func (a *Account) pass(t *turn, ask Ask) {
+func (a *Account) pass(t *cycle, ask Ask) {
 	op, keeper, ok := a.passing(ask)
 	key := holdKey{op.hold, op.copy}
 	if ok && a.keeps(keeper) && ask.From.Shard == a.self.Shard && !slices.Contains(t.closing, key) {

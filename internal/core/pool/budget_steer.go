@@ -74,7 +74,7 @@ func (a *Account) ExceededCap(v Inputs, req Request) (limit int64, isAgents bool
 }
 
 // adoptBudgets logs that this site now keeps to the budgets that others have set.
-func (a *Account) adoptBudgets(t *turn) {
+func (a *Account) adoptBudgets(t *cycle) {
 	bs := a.ahead.budgets
 	if len(bs.unadopted) == 0 {
 		return
@@ -87,7 +87,7 @@ func (a *Account) adoptBudgets(t *turn) {
 }
 
 // weighBudget counts one waiting request against its caps.
-func (a *Account) weighBudget(t *turn, req Request, p price) {
+func (a *Account) weighBudget(t *cycle, req Request, p price) {
 	verdict := a.budgetVerdict(t.day, req, p)
 	t.awaitsBudget = t.awaitsBudget || verdict == Pending || verdict == Wait
 	if verdict == Pending || verdict == OverBudget {
@@ -103,7 +103,7 @@ func (a *Account) weighBudget(t *turn, req Request, p price) {
 	}
 }
 
-func (t *turn) demandOn(c capRoom) *capDemand {
+func (t *cycle) demandOn(c capRoom) *capDemand {
 	if t.demands == nil {
 		t.demands = map[Spender]*capDemand{}
 	}
@@ -114,7 +114,7 @@ func (t *turn) demandOn(c capRoom) *capDemand {
 }
 
 // askForRoom asks the other members for the room that waiting requests lack.
-func (a *Account) askForRoom(t *turn) {
+func (a *Account) askForRoom(t *cycle) {
 	w := &a.budgetWait
 	if len(t.demands) == 0 {
 		*w = budgetWait{waiting: t.awaitsBudget}
@@ -143,7 +143,7 @@ func (a *Account) askForRoom(t *turn) {
 
 // shiftRoom gives what was asked for, or half of this site's room if that is more, so that asks are few.
 // It keeps what its own requests can use now, and what they lack if they have waited longer.
-func (a *Account) shiftRoom(t *turn, ask Ask) {
+func (a *Account) shiftRoom(t *cycle, ask Ask) {
 	for c := range a.ahead.capsOn(ask.budget, t.day) {
 		if c.on != ask.budget || ask.From.Shard != a.self.Shard {
 			continue

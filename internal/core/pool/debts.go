@@ -168,7 +168,7 @@ func (a *Account) coverable(v Inputs, day Day, d *debt, excess int64) int64 {
 }
 
 // payDueDebts charges this log's debts whose time is up, unless a request is waiting to close them.
-func (a *Account) payDueDebts(t *turn) {
+func (a *Account) payDueDebts(t *cycle) {
 	if a.ahead.debts.byID.Len() == 0 {
 		return
 	}
@@ -200,14 +200,14 @@ func (a *Account) payDueDebts(t *turn) {
 
 // shrinkToFit is for a debt of today that falls due while the pool is in doubt. If the pool cannot cover it,
 // its report was lost, and the tokens that this freed were spent in another shard. They become an overrun.
-func (a *Account) shrinkToFit(t *turn, d *debt) {
+func (a *Account) shrinkToFit(t *cycle, d *debt) {
 	if known := a.known(t.Inputs, t.day); len(a.tail) == 0 {
 		t.shrink(d, known.Spent+known.Held-known.Limit)
 	}
 }
 
-// shrink turns as much of a debt as it can, up to the excess, into an overrun.
-func (t *turn) shrink(d *debt, excess int64) {
+// shrink converts as much of a debt as it can, up to the excess, into an overrun.
+func (t *cycle) shrink(d *debt, excess int64) {
 	if excess = min(excess, d.tokens); excess > 0 {
 		op := d.about(opReport)
 		op.Tokens, op.overrun, op.at = d.tokens-excess, excess, d.expires
@@ -234,7 +234,7 @@ func (ds debts) due(isDue func(*debt) bool) iter.Seq[*debt] {
 
 // withhold makes good what providers have billed beyond the pool, by setting as many tokens aside unused.
 // It takes them before any request does, and asks for the rest as long as the pool has any left.
-func (a *Account) withhold(t *turn) {
+func (a *Account) withhold(t *cycle) {
 	for site := range mesh.Everyone.All() {
 		due := a.ahead.overrun[site]
 		if due == 0 || !a.keeps(site) || t.inDoubt {

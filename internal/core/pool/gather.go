@@ -25,7 +25,7 @@ type sentAsk struct {
 	until  mesh.Instant
 }
 
-func (r *requests) expire(t *turn) {
+func (r *requests) expire(t *cycle) {
 	r.sent = slices.DeleteFunc(r.sent, func(s sentAsk) bool {
 		if s.until <= t.Now && s.due == s.tokens {
 			r.misses = (r.misses + 1) % accounts
@@ -60,7 +60,7 @@ func (r *requests) due() (all, urgent int64) {
 }
 
 // gather asks first for what waiting requests lack, and then for what the next seconds will need.
-func (a *Account) gather(t *turn, s span) {
+func (a *Account) gather(t *cycle, s span) {
 	r := &a.requests[s]
 	r.expire(t)
 	all, urgent := r.due()
@@ -93,7 +93,7 @@ func (a *Account) gather(t *turn, s span) {
 }
 
 // askAround asks one account after another for what it offers, and returns how much it asked for.
-func (a *Account) askAround(t *turn, s span, givers *[accounts]giver, start int, want, ticket int64, p pressure) (asked int64) {
+func (a *Account) askAround(t *cycle, s span, givers *[accounts]giver, start int, want, ticket int64, p pressure) (asked int64) {
 	for n := 0; n < accounts && asked < want; n++ {
 		i := (start + n) % accounts
 		g := &givers[i]

@@ -341,13 +341,13 @@ func (l *HoldList) reservationsAfter(id string) iter.Seq[Hold] {
 const (
 	// graceTime is how long an expired hold is kept: an edit that came to another site just in time has yet to fetch it.
 	graceTime = askLife
-	// maxDiscards bounds one turn's entries, so that edits do not queue behind many holds that expire together.
+	// maxDiscards bounds one cycle's entries, so that edits do not queue behind many holds that expire together.
 	maxDiscards = 128
 )
 
 // discardHolds frees this log's copies that have expired or no longer count, unless a request is waiting to close them.
 // It leaves the ID open, for a later copy that has not come here yet.
-func (a *Account) discardHolds(t *turn) {
+func (a *Account) discardHolds(t *cycle) {
 	h := &a.ahead.holds
 	if h.open.Len() == 0 || t.day > a.ahead.day {
 		return
@@ -396,7 +396,7 @@ func (a *Account) HasExpiredHoldAt(v Inputs, site mesh.Site) (found bool) {
 const manyClosed = 256
 
 // forgetClosed is for a shard that has gone quiet. Only the closing of an ID moves their clock on, so it closes one that no client can name.
-func (a *Account) forgetClosed(t *turn) {
+func (a *Account) forgetClosed(t *cycle) {
 	h, now := &a.ahead.holds, t.Wall.UnixMilli()
 	if h.closed.len()+h.closedBefore.len() >= manyClosed && now/closedFor > h.clock+1 && !t.WallUnconfirmed {
 		t.ops = append(t.ops, Op{kind: opRelease, Day: t.day, hold: "-", at: now})

@@ -21,7 +21,7 @@ func holdOp(expires time.Duration) Op {
 	return Op{kind: opHold, Day: 5, Tokens: 10, hold: "h", at: expires.Milliseconds()}
 }
 
-// steered runs a turn, and returns its ops once they are applied.
+// steered runs a cycle, and returns its ops once they are applied.
 func steered(a *Account, at time.Duration, waiting ...Request) []Op {
 	ops, _ := a.Steer(inputsAt(at), waiting)
 	for _, op := range ops {
@@ -59,7 +59,7 @@ func TestOneFastClockDoesNotFreeAHoldAfterAPause(t *testing.T) {
 		v := inputsAt(at)
 		gate.Heard(v.Now, v.Now, 1, v.Wall)
 	}
-	heldAfterTurn := func(at time.Duration) int64 {
+	heldAfterCycle := func(at time.Duration) int64 {
 		v := inputsAt(at)
 		v.Wall, v.WallLag, v.WallUnconfirmed = gate.Wall(v.Now, v.Wall.Add(time.Hour))
 		ops, _ := a.Steer(v, nil)
@@ -69,11 +69,11 @@ func TestOneFastClockDoesNotFreeAHoldAfterAPause(t *testing.T) {
 		return a.Totals(5).Held
 	}
 	hear(time.Second)
-	if heldAfterTurn(5*time.Second) != 10 {
+	if heldAfterCycle(5*time.Second) != 10 {
 		t.Error("the hold was freed 5 s early")
 	}
 	hear(11 * time.Second)
-	if heldAfterTurn(11*time.Second) != 0 {
+	if heldAfterCycle(11*time.Second) != 0 {
 		t.Error("the hold stands, though two clocks say that it has expired")
 	}
 }
@@ -134,7 +134,7 @@ func TestHoldsThatExpireTogetherAreDiscardedInBatches(t *testing.T) {
 	for held := int64(1000); held > 500; {
 		ops := steered(a, 2*time.Second)
 		if held -= int64(len(ops)); len(ops) == 0 || len(ops) > maxDiscards || a.Totals(5).Held != held {
-			t.Fatalf("%d ops in one turn leave %d tokens held", len(ops), a.Totals(5).Held)
+			t.Fatalf("%d ops in one cycle leave %d tokens held", len(ops), a.Totals(5).Held)
 		}
 	}
 	if ops := steered(a, 2*time.Second); len(ops) != 0 {

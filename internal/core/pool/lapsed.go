@@ -59,7 +59,7 @@ func (l lapsedHolds) pass(op Op) {
 }
 
 // discardLapsed returns the tokens of this log's lapsed holds to their dates.
-func (a *Account) discardLapsed(t *turn) {
+func (a *Account) discardLapsed(t *cycle) {
 	if t.day > a.ahead.day && a.ahead.holds.open.Len() > 0 {
 		t.ops = append(t.ops, Op{kind: opDiscard, Day: t.day}) // It only opens the day, so that they lapse.
 	}

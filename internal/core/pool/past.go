@@ -47,7 +47,7 @@ func (a *Account) doubtedDates(today Date) (dates []Date) {
 }
 
 // updateBalances works out those that this shard, or any that is doubted, must know.
-func (a *Account) updateBalances(t *turn) {
+func (a *Account) updateBalances(t *cycle) {
 	dates := append(a.doubtedDates(t.day.Date()), t.Board.doubtedDates()...)
 	slices.Sort(dates)
 	a.balances = nil
@@ -59,7 +59,7 @@ func (a *Account) updateBalances(t *turn) {
 }
 
 // fitPastDebts reports whether the earlier dates are known to cover this shard's debts, and shrinks one that is not covered.
-func (a *Account) fitPastDebts(t *turn) bool {
+func (a *Account) fitPastDebts(t *cycle) bool {
 	for _, date := range a.doubtedDates(t.day.Date()) {
 		others, known := t.Board.balanceWithout(a.self.Shard, date)
 		if !known {

@@ -13,7 +13,7 @@ import "quillmesh.dev/quillmesh/internal/mesh"
 func (a *Account) StandingLimit() int64 { return a.applied.history.standingLimit() }
 
 // applyStandingLimit gives today the limit that was last set. It returns the request for that, if it must wait like any other.
-func (a *Account) applyStandingLimit(t *turn) (waiting []Request) {
+func (a *Account) applyStandingLimit(t *cycle) (waiting []Request) {
 	b := a.ahead
 	if a.self.Shard != LimitShard || t.day.Rewinds() == 0 {
 		return nil
@@ -42,7 +42,7 @@ func (a *Account) applyStandingLimit(t *turn) (waiting []Request) {
 
 // relieveSlowOwner asks for the right to change the limit long before midnight, when every site would wait for its owner.
 // If both other sites seem slow, it is this one that is.
-func (a *Account) relieveSlowOwner(t *turn) {
+func (a *Account) relieveSlowOwner(t *cycle) {
 	owner := a.ahead.agent(a.ahead.limitOwner)
 	if t.Slow == mesh.SiteSetOf(owner) && t.Present == mesh.Everyone {
 		a.askToPass(t, Op{})

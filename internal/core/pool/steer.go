@@ -7,8 +7,8 @@ import (
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
-// A turn is one call of Steer. Its ops are not logged until it ends, so it keeps its own count of the quota.
-type turn struct {
+// A cycle is one call of Steer. Its ops are not logged until it ends, so it keeps its own count of the quota.
+type cycle struct {
 	Inputs
 	day     Day
 	outlook outlook
@@ -31,7 +31,7 @@ func (a *Account) Steer(v Inputs, waiting []Request) ([]Op, []Ask) {
 	a.active, a.present = true, v.Present.With(a.self.Site)
 	a.steeredAt = uint64(max(v.Now.Sub(0).Microseconds(), 0))
 	a.demand.update(v.Now)
-	t := turn{Inputs: v, day: a.day(v)}
+	t := cycle{Inputs: v, day: a.day(v)}
 	if t.day == 0 {
 		return nil, nil
 	}
@@ -63,23 +63,23 @@ func (a *Account) Steer(v Inputs, waiting []Request) ([]Op, []Ask) {
 	return t.ops, t.asks
 }
 
-// inboxMark remembers which state of the board's counters has been taken.
-type inboxMark struct {
+// inboxState remembers which state of the board's counters has been taken.
+type inboxState struct {
 	arrivals uint64
 	day      Day
 }
 
 // take takes what the counters in this site's charge have gained.
-func (a *Account) take(t *turn) {
-	mark := inboxMark{t.Board.arrivals[a.self.Shard].Load(), t.day}
-	if mark == a.inbox || !t.Board.isOn(a.self.Shard, a.timeline) { // Until then it may show gives that this very shard has lost.
+func (a *Account) take(t *cycle) {
+	inbox := inboxState{t.Board.arrivals[a.self.Shard].Load(), t.day}
+	if inbox == a.inbox || !t.Board.isOn(a.self.Shard, a.timeline) { // Until then it may show gives that this very shard has lost.
 		return
 	}
 	totals, ok := t.Board.counters(a.self.Shard, t.day)
 	if !ok {
 		return
 	}
-	a.inbox = mark
+	a.inbox = inbox
 	a.takeEnded(t)
 	a.claimAdvance(t)
 	for s := range spans {
@@ -99,7 +99,7 @@ func (a *Account) take(t *turn) {
 }
 
 // weigh adds up what the waiting requests need, and asks for the holds that they wait for.
-func (a *Account) weigh(t *turn, waiting []Request) {
+func (a *Account) weigh(t *cycle, waiting []Request) {
 	maps.DeleteFunc(a.passAt, func(_ string, at mesh.Instant) bool { return t.Now.Sub(at) >= askLife })
 	raiseWaits := false
 	for _, req := range waiting {
@@ -135,7 +135,7 @@ func (a *Account) weigh(t *turn, waiting []Request) {
 }
 
 // askToPass asks for what another site must pass before this one may log the op.
-func (a *Account) askToPass(t *turn, op Op) {
+func (a *Account) askToPass(t *cycle, op Op) {
 	if _, asked := a.passAt[op.hold]; !asked {
 		ask := Ask{From: a.self, day: t.day, hold: op.hold, debt: op.isAboutDebt()}
 		_, keeper, _ := a.passing(ask)

@@ -47,7 +47,7 @@ func (a *Account) inDoubt(board *Board, day Day) bool {
 	return (a.ahead.doubts(day) || board.doubted.Load() != 0) && !board.allChecked(a.self.Shard, a.timeline, day)
 }
 
-func (a *Account) confirmTimeline(t *turn) {
+func (a *Account) confirmTimeline(t *cycle) {
 	if !a.ahead.doubts(t.day) || t.inDoubt {
 		return
 	}

@@ -170,7 +170,7 @@ func (k endedKey) compare(o endedKey) int {
 }
 
 // takeEnded takes what was in transit when earlier days of today's date ended. Each take names the day of its give.
-func (a *Account) takeEnded(t *turn) {
+func (a *Account) takeEnded(t *cycle) {
 	if a.ahead.calendar.find(t.day.Date()) < 0 { // A book that was converted from 0.1 has no record of what it took on such a date.
 		return
 	}

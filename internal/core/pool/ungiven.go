@@ -7,7 +7,7 @@ import "quillmesh.dev/quillmesh/internal/mesh"
 // That happens when shards go back to different moments: after a restore from copies of several nodes' disks, or an override.
 // The giver then has those tokens again, so they exist twice. If they are already spent here, they are gathered
 // from other accounts, as for a waiting request. To put back too much is safe, since it is taken again once the board shows it.
-func (a *Account) returnUngiven(t *turn) {
+func (a *Account) returnUngiven(t *cycle) {
 	losses := t.Board.losses.Load()
 	if a.takesChecked && a.lossesSeen == losses && !t.inDoubt {
 		return
@@ -37,7 +37,7 @@ func (a *Account) returnUngiven(t *turn) {
 
 // ungiven lists the counters in this site's charge of which more is taken than was given, and how much is still to be put back.
 // That is nothing while the last of it is logged and not yet applied.
-func (a *Account) ungiven(t *turn, s span, given *[accounts]int64) (list []counter) {
+func (a *Account) ungiven(t *cycle, s span, given *[accounts]int64) (list []counter) {
 	for i, total := range given {
 		from := addressAt(i)
 		taken := a.ahead.taken(from, s, t.day)
@@ -50,7 +50,7 @@ func (a *Account) ungiven(t *turn, s span, given *[accounts]int64) (list []count
 
 // returnUngivenAdvance puts back what some counters for later dates brought to today's, and reports whether there was any.
 // That must come first: what is put back for later dates leaves today's alone, and leaves no sign of the loss.
-func (a *Account) returnUngivenAdvance(t *turn, counters []counter) (found bool) {
+func (a *Account) returnUngivenAdvance(t *cycle, counters []counter) (found bool) {
 	if len(counters) == 0 {
 		return false
 	}
@@ -68,7 +68,7 @@ func (a *Account) returnUngivenAdvance(t *turn, counters []counter) (found bool)
 // returnUngivenBefore puts back what came to today's date without a give before this day began: in advance,
 // or when the date was open before. It reports whether nothing is left of that.
 // A give that is forgotten counts as lost. A take that is forgotten cannot be put back, so its date stays in doubt.
-func (a *Account) returnUngivenBefore(t *turn) (done bool) {
+func (a *Account) returnUngivenBefore(t *cycle) (done bool) {
 	if !a.ahead.remembersTakes(t.day.Date()) {
 		return false
 	}
@@ -109,7 +109,7 @@ func (b *Board) hasReportedOn(shard mesh.Shard, day Day) bool {
 }
 
 // putBack logs a take or a claim in reverse, for as many of the tokens as are at hand, and gathers the rest.
-func (a *Account) putBack(t *turn, op Op, tokens int64) {
+func (a *Account) putBack(t *cycle, op Op, tokens int64) {
 	if !t.Board.hasHeard(op.peer.Shard) {
 		return
 	}

@@ -10,17 +10,17 @@ import (
 )
 
 const (
-	// markEvery is about the longest that an edit waits for a mark, on steady links.
-	markEvery = 3 * time.Millisecond
-	// tellEvery is the time between notices on a link whose marks nobody wants.
+	// boundEvery is about the longest that an edit waits for a bound, on steady links.
+	boundEvery = 3 * time.Millisecond
+	// tellEvery is the time between notices on a link whose bounds nobody wants.
 	tellEvery = 200 * time.Millisecond
-	// yieldBy is how far ahead a site that yields puts its stamps. Its last mark then lasts until a view has dropped it, if it fails.
+	// yieldBy is how far ahead a site that yields puts its stamps. Its last bound then lasts until a view has dropped it, if it fails.
 	yieldBy = 2 * time.Second
 	// maxTransit is the most that a stamp allows for the trip. Stamps never go back, so a wild estimate would slow edits for as long.
 	maxTransit = time.Second
 )
 
-// Node gives its replicas their stamps, and sends all their marks to another node in one notice, so that idle replicas need take no steps.
+// Node gives its replicas their stamps, and sends all their bounds to another node in one notice, so that idle replicas need take no steps.
 // It has no clock or socket, and is safe for concurrent use.
 type Node struct {
 	site    mesh.Site
@@ -34,7 +34,7 @@ type Node struct {
 	links  []*link
 	routes [mesh.Sites][mesh.Shards]*link
 	tellAt mesh.Instant
-	// yields is the sites whose entries would be shown here about as soon without marks.
+	// yields is the sites whose entries would be shown here about as soon without bounds.
 	yields     mesh.SiteSet
 	roundTrips [mesh.Sites]time.Duration // zero until measured
 }
@@ -65,12 +65,12 @@ func (n *Node) Due(now mesh.Instant, hosts Hosts) (due []Envelope, wait time.Dur
 	}
 	wait = n.tellAt.Sub(now)
 	for _, l := range n.links {
-		untilMark := n.untilMarkIsDue(l, now)
-		if tellsAll && l.shards != 0 || untilMark <= 0 {
+		untilBound := n.untilBoundIsDue(l, now)
+		if tellsAll && l.shards != 0 || untilBound <= 0 {
 			due = append(due, Envelope{l.site, l.node, n.noticeFor(l, now).encode()})
-			untilMark = n.untilMarkIsDue(l, now)
+			untilBound = n.untilBoundIsDue(l, now)
 		}
-		wait = min(wait, untilMark)
+		wait = min(wait, untilBound)
 	}
 	return due, wait
 }
@@ -100,12 +100,12 @@ func (n *Node) linkTo(site mesh.Site, node string) *link {
 	return n.links[i]
 }
 
-// untilMarkIsDue counts the marks that have gone with updates, so a busy shard needs few notices.
-func (n *Node) untilMarkIsDue(l *link, now mesh.Instant) time.Duration {
+// untilBoundIsDue counts the bounds that have gone with updates, so a busy shard needs few notices.
+func (n *Node) untilBoundIsDue(l *link, now mesh.Instant) time.Duration {
 	wait, arrival := tellEvery, l.arrival(now)
 	for s := range n.each(l.shards & l.last.wanted) {
 		if s.position.Writes {
-			wait = min(wait, markEvery+(time.Duration(s.floor[l.site])-time.Duration(arrival))*stampUnit)
+			wait = min(wait, boundEvery+(time.Duration(s.floor[l.site])-time.Duration(arrival))*stampUnit)
 		}
 	}
 	return wait
@@ -115,7 +115,7 @@ func (n *Node) noticeFor(l *link, now mesh.Instant) *notice {
 	third := mesh.Third(n.site, l.site)
 	m := &notice{
 		from: n.process, sentAt: now, ahead: n.ahead, to: l.last.from, transit: l.transit(),
-		toThird: n.roundTrips[third], yield: n.yields.Has(l.site), mark: l.arrival(now),
+		toThird: n.roundTrips[third], yield: n.yields.Has(l.site), bound: l.arrival(now),
 	}
 	var inStep shardSet
 	for s := range n.each(l.shards) {
@@ -125,7 +125,7 @@ func (n *Node) noticeFor(l *link, now mesh.Instant) *notice {
 		if !s.position.Writes {
 			continue
 		}
-		s.promise(l.site, m.mark)
+		s.promise(l.site, m.bound)
 		if s.position.InStep.Has(l.site) {
 			inStep = inStep.with(s.id)
 		} else {
@@ -136,7 +136,7 @@ func (n *Node) noticeFor(l *link, now mesh.Instant) *notice {
 	return m
 }
 
-// Hear takes in a notice, and returns the shards whose replicas now need a turn. It ignores one that it cannot read.
+// Hear takes in a notice, and returns the shards whose replicas now need a cycle. It ignores one that it cannot read.
 func (n *Node) Hear(now mesh.Instant, from Envelope) (woken []mesh.Shard) {
 	r := wire.NewReader(from.Data)
 	m := readNotice(r)
@@ -151,7 +151,7 @@ func (n *Node) Hear(now mesh.Instant, from Envelope) (woken []mesh.Shard) {
 			continue
 		}
 		for s := range n.each(g.shards) {
-			s.hear(from.Site, Mark{s.position.end(from.Site), m.mark})
+			s.hear(from.Site, Bound{s.position.end(from.Site), m.bound})
 			if s.needIsMet() {
 				s.position.Needs, woken = Stamps{}, append(woken, s.id)
 			}
@@ -162,8 +162,8 @@ func (n *Node) Hear(now mesh.Instant, from Envelope) (woken []mesh.Shard) {
 
 // measure learns the clocks and the links from a notice, and so which sites should yield here.
 //
-// Without marks, an entry is shown when the third site's vote comes, or its own site's word of the commit. If the third site lies between,
-// its vote comes with the entry. The entry's site then loses nothing by stamps that are far ahead, and neither site need send many marks.
+// Without bounds, an entry is shown when the third site's vote comes, or its own site's word of the commit. If the third site lies between,
+// its vote comes with the entry. The entry's site then loses nothing by stamps that are far ahead, and neither site need send many bounds.
 func (n *Node) measure(l *link, m *notice, now mesh.Instant) {
 	l.hear(m, now)
 	n.ahead = max(n.ahead, m.sentAt.Add(m.ahead).Sub(now))
@@ -181,7 +181,7 @@ func (n *Node) measure(l *link, m *notice, now mesh.Instant) {
 	for site := range n.others().All() {
 		direct := n.roundTrips[site]
 		detour := (m.toThird + n.roundTrips[mesh.Third(n.site, site)] - direct) / 2
-		if min(detour, direct) <= markEvery {
+		if min(detour, direct) <= boundEvery {
 			n.yields = n.yields.With(site)
 		}
 	}

@@ -12,7 +12,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
-// notice is what one node tells another: one mark for all their shards, and what the other needs for its stamps.
+// notice is what one node tells another: one bound for all their shards, and what the other needs for its stamps.
 type notice struct {
 	from   uint64 // the sender's process
 	sentAt mesh.Instant
@@ -23,13 +23,13 @@ type notice struct {
 	toThird time.Duration // the sender's round trip to the third site, or zero
 
 	yield  bool     // the receiver should put its stamps far ahead
-	wanted shardSet // the receiver should send marks for these often
+	wanted shardSet // the receiver should send bounds for these often
 
-	mark   Stamp
+	bound  Stamp
 	groups []group
 }
 
-// group says in a few bytes where the sender's logs of some shards end. The mark holds for them if the receiver's copies end just there.
+// group says in a few bytes where the sender's logs of some shards end. The bound holds for them if the receiver's copies end just there.
 type group struct {
 	shards shardSet
 	digest uint64
@@ -42,7 +42,7 @@ func (n *Node) groupOf(shards shardSet, site mesh.Site) group {
 	for s := range n.each(shards) {
 		end := s.position.end(site)
 		var bytes [4 * 8]byte
-		for i, field := range [...]uint64{uint64(s.id), end.View.Round, end.View.Mark, end.Seq} {
+		for i, field := range [...]uint64{uint64(s.id), end.View.Round, end.View.Digest, end.Seq} {
 			binary.LittleEndian.PutUint64(bytes[8*i:], field)
 		}
 		digest.Write(bytes[:])
@@ -60,7 +60,7 @@ func (m *notice) encode() []byte {
 	w.Int(int64(m.toThird))
 	w.Bool(m.yield)
 	w.Uint(uint64(m.wanted))
-	w.Uint(uint64(m.mark))
+	w.Uint(uint64(m.bound))
 	w.Count(len(m.groups))
 	for _, g := range m.groups {
 		w.Uint(uint64(g.shards))
@@ -74,7 +74,7 @@ func readNotice(r *wire.Reader) notice {
 	m := notice{
 		from: r.Fixed64(), sentAt: mesh.Instant(r.Int()), ahead: time.Duration(r.Int()),
 		to: r.Fixed64(), transit: time.Duration(r.Int()), toThird: time.Duration(r.Int()),
-		yield: r.Bool(), wanted: shardSet(r.Uint()), mark: Stamp(r.Uint()),
+		yield: r.Bool(), wanted: shardSet(r.Uint()), bound: Stamp(r.Uint()),
 	}
 	for range r.Count() {
 		m.groups = append(m.groups, group{shardSet(r.Uint()), r.Fixed64()})

@@ -1,12 +1,12 @@
 // Package precedence lets a site show another's edit after one trip, though an ID keeps only one content.
 //
 // Two rival copies are logged at two sites, so only the third, their arbiter, can vote for either. Each copy has a stamp for
-// its arbiter, and the lower stamp comes first. A mark is a site's promise that its later entries have at least some stamp.
-// The arbiter shows an edit on its own vote once the other site's mark has passed its stamp, and a view change without the
+// its arbiter, and the lower stamp comes first. A bound is a site's promise that its later entries have at least some stamp.
+// The arbiter shows an edit on its own vote once the other site's bound has passed its stamp, and a view change without the
 // arbiter's word keeps the first copy. That is all that safety needs: see Shard, and check/model/precedence.
 //
 // The rest is for speed: see Node. A stamp is the time, by the arbiter's clock, at which the entry should arrive there.
-// So an edit and the mark that passes it arrive together.
+// So an edit and the bound that passes it arrive together.
 package precedence
 
 import (
@@ -32,8 +32,8 @@ type End struct {
 	Seq  uint64
 }
 
-// Mark promises that in the view of End, every entry beyond it has at least this stamp.
-type Mark struct {
+// Bound promises that in the view of End, every entry beyond it has at least this stamp.
+type Bound struct {
 	End
 	Stamp Stamp
 }

@@ -46,7 +46,7 @@ func (p *pair) deliver(e Envelope) []mesh.Shard {
 	return p.nodes[e.Site].Hear(p.at(e.Site), Envelope{1 - e.Site, hostOf(1-e.Site, 0), e.Data})
 }
 
-func TestAMarkNeverPassesAnEntryThatIsNotHeld(t *testing.T) {
+func TestABoundNeverPassesAnEntryThatIsNotHeld(t *testing.T) {
 	var passes int
 	for seed := range uint64(50) {
 		const shards = 3
@@ -72,8 +72,8 @@ func TestAMarkNeverPassesAnEntryThatIsNotHeld(t *testing.T) {
 			case n < 20:
 				own.Report(Position{View: end.View, Held: mesh.Vector{end.Seq}, Writes: true, InStep: mesh.SiteSet(random.IntN(4))})
 			case n < 30:
-				mark := Mark{end, own.Mark(p.now, arbiter)}
-				sent = append(sent, func() { theirs.Hear(author, mark) })
+				bound := Bound{end, own.Bound(p.now, arbiter)}
+				sent = append(sent, func() { theirs.Hear(author, bound) })
 			case n < 45:
 				held.Seq = min(held.Seq+1, uint64(len(logs[id][held.View.Round])))
 				theirs.Report(Position{View: held.View, Held: mesh.Vector{held.Seq}, InUse: true})
@@ -84,19 +84,19 @@ func TestAMarkNeverPassesAnEntryThatIsNotHeld(t *testing.T) {
 			default:
 				sent[max(0, len(sent)-1-random.IntN(1<<random.IntN(8)))]()
 			}
-			mark := theirs.Passed(held.View, mesh.Vector{held.Seq})[author]
+			bound := theirs.Passed(held.View, mesh.Vector{held.Seq})[author]
 			for _, stamp := range logs[id][held.View.Round][held.Seq:] {
-				if stamp < mark {
-					t.Fatalf("seed %d: the mark is %d, and an entry beyond %v has the stamp %d", seed, mark, *held, stamp)
+				if stamp < bound {
+					t.Fatalf("seed %d: the bound is %d, and an entry beyond %v has the stamp %d", seed, bound, *held, stamp)
 				}
 			}
-			if mark != 0 {
+			if bound != 0 {
 				passes++
 			}
 		}
 	}
 	if passes == 0 {
-		t.Error("no mark was ever heard")
+		t.Error("no bound was ever heard")
 	}
 }
 

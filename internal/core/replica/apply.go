@@ -119,7 +119,7 @@ func (r *Replica) archivedElsewhere() (entries mesh.Vector) {
 	return entries
 }
 
-// startJobs begins the slow work that the turn's entries and requests have made necessary.
+// startJobs begins the slow work that the cycle's entries and requests have made necessary.
 func (r *Replica) startJobs() {
 	if r.state.Docs.StartJobs() {
 		r.out.Wake = min(r.out.Wake, r.config.Tuning.Tick/10)

@@ -9,17 +9,17 @@ import (
 // stamp gives an entry that is about to be logged its place among any rivals.
 func (r *Replica) stamp(e *entry.Entry) {
 	end := precedence.End{View: r.view.Current().Ballot, Seq: r.logs.Held()[r.config.Site] + 1}
-	e.Stamps = r.marks.Stamp(r.clock.Now, end)
+	e.Stamps = r.bounds.Stamp(r.clock.Now, end)
 }
 
-// givesMarks is false in a view of two, which has no arbiter.
-func (r *Replica) givesMarks() bool {
+// givesBounds is false in a view of two, which has no arbiter.
+func (r *Replica) givesBounds() bool {
 	return r.writable() && r.view.Current().Members == mesh.Everyone
 }
 
 // commitUnrivalled counts this site's vote with that of an entry's own site, if no rival comes before the entry here, or still can.
 func (r *Replica) commitUnrivalled() {
-	r.neededMarks = precedence.Stamps{}
+	r.neededBounds = precedence.Stamps{}
 	if !r.view.Installed() || r.view.Conflict() || r.installing() {
 		return
 	}
@@ -27,13 +27,13 @@ func (r *Replica) commitUnrivalled() {
 	if entries.Includes(seconded) {
 		return
 	}
-	marks := r.marks.Passed(r.view.Current().Ballot, r.logs.Held())
+	bounds := r.bounds.Passed(r.view.Current().Ballot, r.logs.Held())
 	for author := range r.others().All() {
 		other := mesh.Third(r.config.Site, author)
 		for ; entries[author] < seconded[author]; entries[author]++ {
 			e := r.logs.At(author, entries[author]+1).Entry
-			if stamp := e.Stamps[r.config.Site]; stamp >= marks[other] {
-				r.neededMarks[other] = stamp + 1
+			if stamp := e.Stamps[r.config.Site]; stamp >= bounds[other] {
+				r.neededBounds[other] = stamp + 1
 				break
 			}
 		}
@@ -41,22 +41,22 @@ func (r *Replica) commitUnrivalled() {
 	r.logs.Learn(entries)
 }
 
-// watchersWaitFor reports whether an edit is being shown late for want of a site's marks.
+// watchersWaitFor reports whether an edit is being shown late for want of a site's bounds.
 func (r *Replica) watchersWaitFor(site mesh.Site) bool {
-	return r.neededMarks[site] != 0 && r.anyWatched()
+	return r.neededBounds[site] != 0 && r.anyWatched()
 }
 
-// reportPosition lets the node give this replica's marks, and take in the other sites', while the replica takes no step.
+// reportPosition lets the node give this replica's bounds, and take in the other sites', while the replica takes no step.
 func (r *Replica) reportPosition() {
 	site, current := r.config.Site, r.view.Current().Ballot
-	p := precedence.Position{View: current, Held: r.logs.Held(), Writes: r.givesMarks(), Needs: r.neededMarks}
+	p := precedence.Position{View: current, Held: r.logs.Held(), Writes: r.givesBounds(), Needs: r.neededBounds}
 	p.InUse = r.state.Docs.AnyOpen() || r.anyWatched()
 	for s := range r.others().All() {
 		if peer := r.peers.Of(s); peer.View == current && peer.Held[site] == p.Held[site] {
 			p.InStep = p.InStep.With(s)
 		}
 	}
-	if r.marks.Report(p) {
+	if r.bounds.Report(p) {
 		r.out.Wake = 0
 	}
 }

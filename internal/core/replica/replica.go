@@ -1,5 +1,5 @@
 // Package replica is one site's copy of one shard. It owns the parts in internal/core, passes messages between them
-// and the other sites, and gives them their turns in the right order. It makes few decisions of its own.
+// and the other sites, and calls them in the right order. It makes few decisions of its own.
 //
 // A Replica has no clock, socket or goroutine. Its caller hands it inputs (Step, Submit, Probed, Synced, Finish),
 // then calls Ready and does what that says. It is for one goroutine. CONTRIBUTING.md follows an edit through it.
@@ -55,8 +55,8 @@ type Config struct {
 	// Probe the other sites for it, but do not tell them its Status.
 	Learner bool
 	Arrival view.Arrival
-	// IsWitnessed is as in a view.Config.
-	IsWitnessed func(view.Pairing) bool
+	// IsAttested is as in a view.Config.
+	IsAttested func(view.Pairing) bool
 
 	Location, UpgradedAt view.Location // as for view.Config
 	Secure               bool          // as for service.Config
@@ -86,9 +86,9 @@ type Replica struct {
 	sleep   sleep
 	seal    view.Seal
 
-	marks       *precedence.Shard
-	neededMarks precedence.Stamps // as in a precedence.Position
-	anyWatched  func() bool
+	bounds       *precedence.Shard
+	neededBounds precedence.Stamps // as in a precedence.Position
+	anyWatched   func() bool
 
 	// The parts that apply the logs, answer clients, and copy the result.
 	state       *state.Machine
@@ -117,7 +117,7 @@ type Replica struct {
 // Open starts a new incarnation on whatever the disk holds. It may be called on any goroutine.
 func Open(config Config) (*Replica, error) {
 	r := &Replica{config: config, tables: tablesOf(config.Disk, config.Shard)}
-	r.marks, r.anyWatched = config.Shared.Marks.Shard(config.Shard), func() bool { return false }
+	r.bounds, r.anyWatched = config.Shared.Bounds.Shard(config.Shard), func() bool { return false }
 	hard, err := loadRow(config.Disk, r.tables.hardState, "hard state", new(pb.HardState), view.HardStateFromProto)
 	if err != nil {
 		return nil, err
@@ -140,7 +140,7 @@ func (r *Replica) Close() {
 	r.transfer.Close()
 	r.checkpoints.Close()
 	r.sender.Close()
-	r.marks.Close()
+	r.bounds.Close()
 	r.usage.set(r.config.Shared, 0, 0)
 }
 
@@ -179,7 +179,7 @@ func (r *Replica) assemble(hard view.HardState) {
 	r.health = health.New(tuning.Silence)
 	r.fresh = freshness.New(site)
 	r.view = view.NewMachine(view.Config{
-		Site: site, Learner: r.config.Learner, Arrival: r.config.Arrival, Location: r.config.Location, UpgradedAt: r.config.UpgradedAt, IsWitnessed: r.config.IsWitnessed,
+		Site: site, Learner: r.config.Learner, Arrival: r.config.Arrival, Location: r.config.Location, UpgradedAt: r.config.UpgradedAt, IsAttested: r.config.IsAttested,
 		Logs: r.logs, Health: r.health, Peers: &r.peers, Now: r.instant, Random: r.random,
 		WaitsFor: func(absent mesh.Site) bool { return r.service.WaitsFor(absent) }, WatchersWaitFor: r.watchersWaitFor,
 		SendPromises: func(to mesh.SiteSet, promises *view.Promises) { r.tell(to, &promise{*promises}) },
@@ -290,7 +290,7 @@ func (r *Replica) begin(clock Clock) {
 	r.health.SetTime(clock.Now)
 	r.health.SetLinks(clock.Links)
 	r.state.Docs.SetTime(r.documentTime())
-	r.service.BeginTurn(pool.Inputs{
+	r.service.BeginCycle(pool.Inputs{
 		Now: clock.Now, Today: clock.Today, Dawning: clock.Dawning, Overdue: clock.Overdue,
 		Wall: clock.Wall, WallLag: clock.WallLag, WallUnconfirmed: clock.WallUnconfirmed,
 	}, clock.EarliestWall, clock.Stamp)
@@ -300,7 +300,7 @@ func (r *Replica) documentTime() document.Time {
 	return document.Time{Instant: r.clock.Now, Wall: r.clock.LatestWall, FreshAt: r.fresh.FreshAt(), SiteAway: r.health.Heard() != r.others()}
 }
 
-// advance is one turn, after its inputs.
+// advance is one cycle, after its inputs.
 func (r *Replica) advance(tick bool) {
 	// Learn what the inputs have brought: who answers, new entries, and steps of a view change.
 	r.health.Ignore(r.peers.Strangers() | r.view.Outvoted())
@@ -322,7 +322,7 @@ func (r *Replica) advance(tick bool) {
 		r.giveUpDamaged()
 	}
 
-	// Write and send what the turn has logged.
+	// Write and send what the cycle has logged.
 	r.catchUp()
 	if r.state.Docs.Listing() && !r.installing() {
 		r.askForRecords(tick)
@@ -335,7 +335,7 @@ func (r *Replica) advance(tick bool) {
 	r.sendSpeculation()
 	r.replicate()
 
-	// These wait for the turn's write, so they come after it.
+	// These wait for the cycle's write, so they come after it.
 	if hasRoom {
 		r.installSnapshot()
 		r.checkpoint(tick)
@@ -350,7 +350,7 @@ func (r *Replica) advance(tick bool) {
 	}
 }
 
-// report completes the turn's Ready.
+// report completes the cycle's Ready.
 func (r *Replica) report() {
 	r.service.Report()
 	served := r.service.Output()

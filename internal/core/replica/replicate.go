@@ -33,8 +33,8 @@ func (u *update) deliver(r *Replica, from Address) {
 	for _, run := range u.Runs {
 		r.receive(u.Progress.View, run)
 	}
-	if u.Mark != 0 {
-		r.marks.Hear(from.Site, precedence.Mark{End: precedence.End{View: u.Progress.View, Seq: u.Progress.Held[from.Site]}, Stamp: u.Mark})
+	if u.Bound != 0 {
+		r.bounds.Hear(from.Site, precedence.Bound{End: precedence.End{View: u.Progress.View, Seq: u.Progress.Held[from.Site]}, Stamp: u.Bound})
 	}
 	if u.Awaited {
 		r.sender.Await(from.Site, u.Progress.Held[from.Site])
@@ -96,8 +96,8 @@ func (r *Replica) replicate() {
 		if !ok {
 			continue
 		}
-		if r.givesMarks() {
-			u.Mark = r.marks.Mark(r.clock.Now, s)
+		if r.givesBounds() {
+			u.Bound = r.bounds.Bound(r.clock.Now, s)
 		}
 		r.send(Address{Site: s}, r.encodeUpdate(s, &update{u}))
 		if sent := &r.out.Messages[len(r.out.Messages)-1]; sent.Bulk {

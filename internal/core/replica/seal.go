@@ -13,7 +13,7 @@ type Sealing struct {
 	ClockBehind func() bool
 }
 
-// keepSeal ends a turn, before anything that the turn did can be seen.
+// keepSeal ends a cycle, before anything that the cycle did can be seen.
 func (r *Replica) keepSeal() {
 	switch keep := r.config.Sealing.Keep; {
 	case keep == nil:
@@ -26,7 +26,7 @@ func (r *Replica) keepSeal() {
 	}
 }
 
-// inheritance is what this replica takes over in this turn, if anything: from a seal, or from its predecessor at another node.
+// inheritance is what this replica takes over in this cycle, if anything: from a seal, or from its predecessor at another node.
 func (r *Replica) inheritance() *view.Handoff {
 	if r.view.Resuming() {
 		return r.view.Resume(r.config.Sealing.ClockBehind())

@@ -18,7 +18,7 @@ type Capacity struct {
 // Shared is what all of one node's replicas share. It belongs to the goroutine that runs them.
 type Shared struct {
 	Capacity
-	Marks       *precedence.Node // which any goroutine may use
+	Bounds      *precedence.Node // which any goroutine may use
 	Format      wire.Switch      // likewise
 	documents   *document.Resources
 	transfers   transfer.Window
@@ -29,9 +29,9 @@ type Shared struct {
 // maxAbsentTails is a quarter of a second on a link of 25 MB/s.
 const maxAbsentTails = 6 << 20
 
-func NewShared(documents *document.Resources, marks *precedence.Node, room Capacity) *Shared {
+func NewShared(documents *document.Resources, bounds *precedence.Node, room Capacity) *Shared {
 	documents.Disk = room.Disk
-	return &Shared{Capacity: room, Marks: marks, documents: documents, absentTails: capacity.NewShare(maxAbsentTails)}
+	return &Shared{Capacity: room, Bounds: bounds, documents: documents, absentTails: capacity.NewShare(maxAbsentTails)}
 }
 
 // follows reports whether the replicas listen to the other sites. With a disk that is all but full they do not,

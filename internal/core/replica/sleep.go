@@ -45,7 +45,7 @@ func (r *Replica) Reassure(clock *Clock, site mesh.Site, status *Status, sentAt 
 	return s.freshAt, true
 }
 
-// fallAsleepIfIdle ends a tick's turn.
+// fallAsleepIfIdle ends a tick's cycle.
 func (r *Replica) fallAsleepIfIdle() {
 	if !r.idle() {
 		return
@@ -82,7 +82,7 @@ func (r *Replica) atRest(s *Status) bool {
 	return works && s.Held == applied && s.Voted == applied && s.Committed == applied
 }
 
-// wake tells the other parts of the answers that came while the replica slept. It comes before the turn's inputs.
+// wake tells the other parts of the answers that came while the replica slept. It comes before the cycle's inputs.
 func (r *Replica) wake() {
 	r.sleep.asleep = false
 	for site := range r.others().All() {

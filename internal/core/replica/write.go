@@ -74,7 +74,7 @@ func (r *Replica) append(e *entry.Entry) {
 		r.config.Extend(e)
 	}
 	if on := r.config.Shared.Format.On(); e.Format() > on {
-		// Our own bug: the operation should have been refused. Nothing of this turn is written or sent.
+		// Our own bug: the operation should have been refused. Nothing of this cycle is written or sent.
 		r.fail(fmt.Errorf("%w: it has kind %d and needs format %d, and format %d is on",
 			ErrFormatOff, e.Kind, e.Format(), on))
 	}

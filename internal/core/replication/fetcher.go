@@ -72,7 +72,7 @@ type supply struct {
 	withTail  mesh.SiteSet // and have not trimmed any of it, nor is it too much to take in
 }
 
-// Plan compares this replica with its peers. Call it in every turn.
+// Plan compares this replica with its peers. Call it in every cycle.
 func (f *Fetcher) Plan(s *Situation) Plan {
 	now, supply := f.config.Now(), f.survey(s)
 	inNewestView := supply.view == s.View

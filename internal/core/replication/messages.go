@@ -69,8 +69,8 @@ type Update struct {
 	Runs     []shardlog.Run
 	Fetched  uint64 // the number of the Fetch that it answers, if any
 	Awaited  bool   // acknowledgements wait for the receiver's vote on these entries
-	// Mark is the least stamp of the sender's entries beyond Progress.Held.
-	Mark precedence.Stamp
+	// Bound is the least stamp of the sender's entries beyond Progress.Held.
+	Bound precedence.Stamp
 }
 
 // Size is about the length of its encoding.
@@ -80,7 +80,7 @@ func (u *Update) Write(w *wire.Writer) {
 	u.Progress.Write(w)
 	w.Uint(u.Fetched)
 	w.Bool(u.Awaited)
-	w.Uint(uint64(u.Mark))
+	w.Uint(uint64(u.Bound))
 	shardlog.WriteRuns(w, u.Runs)
 	if u.View == nil {
 		w.EmptyExtension()
@@ -90,7 +90,7 @@ func (u *Update) Write(w *wire.Writer) {
 }
 
 func ReadUpdate(r *wire.Reader) Update {
-	u := Update{Progress: peers.ReadProgress(r), Fetched: r.Uint(), Awaited: r.Bool(), Mark: precedence.Stamp(r.Uint()), Runs: shardlog.ReadRuns(r)}
+	u := Update{Progress: peers.ReadProgress(r), Fetched: r.Uint(), Awaited: r.Bool(), Bound: precedence.Stamp(r.Uint()), Runs: shardlog.ReadRuns(r)}
 	if extension := r.Bytes(); len(extension) > 0 {
 		if err := u.readExtension(extension); err != nil {
 			r.Fail()

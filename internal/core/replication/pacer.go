@@ -10,9 +10,9 @@ import (
 // is sent entries, syncs them and answers at once. Every other sync and message serves only to show edits
 // elsewhere, and is put off to the next beat, so that it is shared by many entries.
 type pacer struct {
-	batching bool // this turn does only what is urgent
+	batching bool // this cycle does only what is urgent
 	beatAt   mesh.Instant
-	deferred bool        // something was put off in this turn
+	deferred bool        // something was put off in this cycle
 	awaited  mesh.Vector // the entries whose sites wait for this one's vote
 	overdue  bool        // the quickest voter has not voted when it should have
 }
@@ -20,7 +20,7 @@ type pacer struct {
 // So long without a new vote, when one is expected, is taken for the start of a failure.
 const overdueAfter = 15 * time.Millisecond
 
-// Pace decides whether this turn does all its work, or only what is urgent. Work is put off only if the caller allows.
+// Pace decides whether this cycle does all its work, or only what is urgent. Work is put off only if the caller allows.
 func (s *Sender) Pace(mayBatch bool) {
 	s.watchVotes()
 	now := s.config.Now()
@@ -40,7 +40,7 @@ func (s *Sender) Pace(mayBatch bool) {
 // Hurry makes all work urgent until the next Pace.
 func (s *Sender) Hurry() { s.batching = false }
 
-// Deferred reports whether work was put off in this turn, and until when.
+// Deferred reports whether work was put off in this cycle, and until when.
 func (s *Sender) Deferred() (until mesh.Instant, deferred bool) { return s.beatAt, s.deferred }
 
 // Await notes that a site's acknowledgements wait for this one's vote on its entries up to seq.

@@ -147,12 +147,12 @@ func (m Amendable) Pin(c Amendment) text.Pin {
 	w.Byte(byte(a.effect))
 	w.Count(a.revision)
 	w.Count(a.internalSeen)
-	return text.Pin{Kind: commentMark, Data: string(w)}
+	return text.Pin{Kind: commentUpdate, Data: string(w)}
 }
 
-// isAmendment is for a pin of the kind commentMark. Any other is a Resolution, which names no remark.
-func isAmendment(mark text.PlacedPin) bool {
-	_, rest := cutShort(mark.Data)
+// isAmendment is for a pin of the kind commentUpdate. Any other is a Resolution, which names no remark.
+func isAmendment(update text.PlacedPin) bool {
+	_, rest := cutShort(update.Data)
 	return rest != "" && rest[0] != 0
 }
 
@@ -165,14 +165,14 @@ func (all amendmentsByRemark) ofComment(id string) amendments { return all[remar
 
 func (t Text) amendments() amendmentsByRemark {
 	all := amendmentsByRemark{}
-	for mark := range t.pins(t.at, 0, 0, text.KindsOf(commentMark)) {
-		if !isAmendment(mark) {
+	for update := range t.pins(t.at, 0, 0, text.KindsOf(commentUpdate)) {
+		if !isAmendment(update) {
 			continue
 		}
 		var id remarkID
 		var a recorded
 		var rest string
-		id.comment, rest = cutShort(mark.Data)
+		id.comment, rest = cutShort(update.Data)
 		id.remark, rest = cutText(rest)
 		a.key, rest = cutText(rest)
 		a.text, rest = cutText(rest)

@@ -130,7 +130,7 @@ func (t Text) Reply(id string) (reply Remark, comment string, found bool) {
 
 // replies yields the pins of all replies, resolutions and amendments.
 func (t Text) replies() iter.Seq[text.PlacedPin] {
-	return t.pins(t.at, 0, 0, text.KindsOf(commentReply, commentMark))
+	return t.pins(t.at, 0, 0, text.KindsOf(commentReply, commentUpdate))
 }
 
 func commentOf(pin text.PlacedPin) string {
@@ -166,7 +166,7 @@ func (t Text) Comments(page *Page) (list []*Comment) {
 	for end := range t.pinsFrom(page.Within.From, commentEnd) {
 		if len(byEnd) == 0 {
 			break
-		} else if end.Data == witnessData {
+		} else if end.Data == sentinelData {
 			continue
 		}
 		if c := byEnd[end.ID]; c != nil && end.At > c.From {
@@ -199,7 +199,7 @@ func (t Text) addReplies(comments map[string]*Comment, amended amendmentsByRemar
 	made := map[*Comment]resolutions{}
 	for _, pin := range pins {
 		c := comments[commentOf(pin)]
-		if pin.Kind == commentMark {
+		if pin.Kind == commentUpdate {
 			if !isAmendment(pin) {
 				made[c] = append(made[c], resolutionOf(pin))
 			}

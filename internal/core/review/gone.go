@@ -12,16 +12,16 @@ import (
 )
 
 // Once a comment's first and last characters have been deleted, what lies between may be the rest of its words, or only what others put among them.
-// The text forgets when each character came. Covers tell: see Tie. A comment from before format 12 has witnesses instead: pins on each of up to 2,000
+// The text forgets when each character came. Covers tell: see Tie. A comment from before format 12 has sentinels instead: pins on each of up to 2,000
 // characters, or on 32 of more, or in format 8 on none. For the rest, a document's conversion gives one cover to all that then lies in such comments.
 
-// witnessData tells a witness from a comment's end, whose kind it has.
-const witnessData = "w"
+// sentinelData tells a sentinel from a comment's end, whose kind it has.
+const sentinelData = "w"
 
 // CoverOldComments is for the plan of a conversion. It returns the pins that the conversion must add.
 func (t Text) CoverOldComments(p *sheet.Plan) (pins []text.Pin) {
 	for _, c := range t.Comments(Whole()) {
-		if c.Cover == "" && c.Among == nil && c.From < c.To && !t.hasAllWitnesses(c) {
+		if c.Cover == "" && c.Among == nil && c.From < c.To && !t.hasAllSentinels(c) {
 			p.SetContent(oldCover, sheet.Props("").With(vocab.KindKey, vocab.Comment))
 			vocab.Cover(p, c.From, c.To, oldCover)
 			pins = []text.Pin{ResolvedPin(coverID)}
@@ -33,7 +33,7 @@ func (t Text) CoverOldComments(p *sheet.Plan) (pins []text.Pin) {
 const oldCover sheet.ID = "commented"
 
 func (t Text) hasOldCover() bool {
-	for pin := range t.pins(t.at, 0, 0, text.KindsOf(commentMark)) {
+	for pin := range t.pins(t.at, 0, 0, text.KindsOf(commentUpdate)) {
 		if commentOf(pin) == coverID {
 			return true
 		}
@@ -41,7 +41,7 @@ func (t Text) hasOldCover() bool {
 	return false
 }
 
-func (t Text) hasAllWitnesses(c *Comment) bool {
+func (t Text) hasAllSentinels(c *Comment) bool {
 	last := c.Pin + text.PinID(max(utf8.RuneCountInString(c.Quote), 2)) - 1
 	for pin := range t.pins(t.at, c.From, c.To, text.KindsOf(commentEnd)) {
 		if pin.ID == last {
@@ -65,20 +65,20 @@ func (t Text) hasCovered(r Range, covers ...sheet.ID) bool {
 }
 
 // closeIfGone empties the ranges of some comments whose first and last characters have been deleted, unless any of their words are left.
-// They are in the order of the text, and the witnesses of those that overlap are read once.
+// They are in the order of the text, and the sentinels of those that overlap are read once.
 func (t Text) closeIfGone(frayed []*Comment) {
 	type tally struct {
 		*Comment
 		dead int
 	}
-	awaited := map[text.PinID]tally{} // by the ID of each one's next witness
+	awaited := map[text.PinID]tally{} // by the ID of each one's next sentinel
 	for len(frayed) > 0 {
 		within := frayed[0].Range
 		for ; len(frayed) > 0 && frayed[0].From <= within.To; frayed = frayed[1:] {
 			awaited[frayed[0].Pin+2], within.To = tally{Comment: frayed[0]}, max(within.To, frayed[0].To)
 		}
 		for pin := range t.pins(t.at, within.From, within.To, text.KindsOf(commentEnd)) {
-			if c, found := awaited[pin.ID]; found && pin.Data == witnessData {
+			if c, found := awaited[pin.ID]; found && pin.Data == sentinelData {
 				if delete(awaited, pin.ID); pin.Dead {
 					awaited[pin.ID+1] = tally{c.Comment, c.dead + 1}
 				}
@@ -90,9 +90,9 @@ func (t Text) closeIfGone(frayed []*Comment) {
 		var hasWords bool
 		if c.Among != nil {
 			hasWords = t.hasCovered(c.Range, c.Among...)
-		} else if hasUnwitnessed := c.dead+2 < utf8.RuneCountInString(c.Quote); hasUnwitnessed {
+		} else if lacksSentinels := c.dead+2 < utf8.RuneCountInString(c.Quote); lacksSentinels {
 			c.IsUnsure = !hasOldCover || t.hasCovered(c.Range, oldCover)
-			hasWords = c.IsUnsure && t.mayHaveUnwitnessed(c.Comment)
+			hasWords = c.IsUnsure && t.mayHaveOthers(c.Comment)
 		}
 		if !hasWords {
 			c.To = c.From
@@ -100,9 +100,9 @@ func (t Text) closeIfGone(frayed []*Comment) {
 	}
 }
 
-// mayHaveUnwitnessed guesses, for a comment that had more characters than are known to be gone. It searches its range for
+// mayHaveOthers guesses, for a comment that had more characters than are known to be gone. It searches its range for
 // words of its quote. That is all that a comment of format 8 has to go by.
-func (t Text) mayHaveUnwitnessed(c *Comment) bool {
+func (t Text) mayHaveOthers(c *Comment) bool {
 	isCut := utf8.RuneCountInString(c.Quote) == MaxQuote
 	return isCut || c.To-c.From > MaxQuote || sharesWords(c.Quote, t.Quote(c.Range))
 }

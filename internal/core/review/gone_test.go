@@ -10,27 +10,27 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/text"
 )
 
-// witnesses are those that formats 9 to 11 gave a comment.
-func (c *Comment) witnesses() (pins []text.Pin) {
+// sentinels are those that formats 9 to 11 gave a comment.
+func (c *Comment) sentinels() (pins []text.Pin) {
 	inside := c.To - c.From - 2
 	count := inside
-	if c.To-c.From > longestWitnessed {
+	if c.To-c.From > longestWithSentinels {
 		count = 32
 	}
 	for i := range count {
-		pins = append(pins, text.Pin{At: c.From + 1 + i*inside/count, Side: text.Right, Kind: commentEnd, Data: witnessData})
+		pins = append(pins, text.Pin{At: c.From + 1 + i*inside/count, Side: text.Right, Kind: commentEnd, Data: sentinelData})
 	}
 	return pins
 }
 
-const longestWitnessed = 2000
+const longestWithSentinels = 2000
 
 // commentedAfter gives what a comment on all of some words is on, after some patches.
-func commentedAfter(words string, witnessed bool, patches ...text.Patch) string {
+func commentedAfter(words string, hasSentinels bool, patches ...text.Patch) string {
 	s, comment := newPaper(words), Comment{Range: Range{0, len([]rune(words))}, Quote: words}
 	pins := comment.Pins()
-	if witnessed {
-		pins = append(pins, comment.witnesses()...)
+	if hasSentinels {
+		pins = append(pins, comment.sentinels()...)
 	}
 	s.edit(text.Edit{Pins: pins})
 	for _, p := range patches {
@@ -39,7 +39,7 @@ func commentedAfter(words string, witnessed bool, patches ...text.Patch) string 
 	return s.newest().Quote(s.newest().Comments(Whole())[0].Range)
 }
 
-func TestACommentWithoutWitnessesKeepsAWordThatIsLeft(t *testing.T) {
+func TestACommentWithoutSentinelsKeepsAWordThatIsLeft(t *testing.T) {
 	for _, c := range []struct {
 		words   string
 		patches []text.Patch
@@ -65,7 +65,7 @@ func afterAll(words string) string {
 const invoiced = "thirty days after the date on which the invoice was received"
 
 func TestALongCommentKnowsItsOwnCharacters(t *testing.T) {
-	for _, words := range []string{invoiced, strings.Repeat(invoiced, 40)[:longestWitnessed]} {
+	for _, words := range []string{invoiced, strings.Repeat(invoiced, 40)[:longestWithSentinels]} {
 		if got := afterAll(words); got != "" {
 			t.Errorf("all its words are gone, and the comment is on %q", got)
 		}
@@ -82,7 +82,7 @@ func TestCommentsThatOverlapLoseTheirWordsOneByOne(t *testing.T) {
 	s := newPaper(invoiced)
 	for _, r := range []Range{{0, 20}, {5, 40}, {8, 18}, {45, 55}} {
 		c := Comment{Remark: Remark{ID: fmt.Sprint(r)}, Range: r, Quote: invoiced[r.From:r.To]}
-		s.edit(text.Edit{Pins: append(c.Pins(), c.witnesses()...)})
+		s.edit(text.Edit{Pins: append(c.Pins(), c.sentinels()...)})
 	}
 	s.edit(text.Edit{Patches: []text.Patch{{At: 12, Insert: "days "}, {At: 50, Insert: "was "}}})
 	s.edit(text.Edit{Patches: []text.Patch{{Delete: 12}, {At: 17, Delete: 18}, {At: 36, Delete: 19}, {At: 59, Delete: 10}}})
@@ -98,11 +98,11 @@ func TestAnOldCommentsRangeIsRightOrUnsure(t *testing.T) {
 	wrong := 0
 	for seed := range uint64(300) {
 		r := rand.New(rand.NewPCG(seed, 18))
-		words, isWitnessed := strings.Repeat(invoiced, 1+39*r.IntN(2)), r.IntN(2) == 0
+		words, hasSentinels := strings.Repeat(invoiced, 1+39*r.IntN(2)), r.IntN(2) == 0
 		s, comment := newPaper(words), Comment{Range: Range{0, len(words)}, Quote: words}
 		pins := comment.Pins()
-		if isWitnessed {
-			pins = append(pins, comment.witnesses()...)
+		if hasSentinels {
+			pins = append(pins, comment.sentinels()...)
 		}
 		s.edit(text.Edit{Pins: pins})
 		at, kept, typed := 1+r.IntN(30), r.IntN(3), []string{"after all ", "ZZ"}[r.IntN(2)]
@@ -112,7 +112,7 @@ func TestAnOldCommentsRangeIsRightOrUnsure(t *testing.T) {
 		}
 		s.edit(text.Edit{Patches: []text.Patch{{Delete: at}, {At: at + len(typed) + kept, Delete: len(words) - at - kept}}})
 		c := s.newest().Comments(Whole())[0]
-		isWrong, knowsAll := c.From < c.To != (kept > 0), isWitnessed && len(words) <= longestWitnessed
+		isWrong, knowsAll := c.From < c.To != (kept > 0), hasSentinels && len(words) <= longestWithSentinels
 		if isWrong && !c.IsUnsure || knowsAll && c.IsUnsure {
 			t.Errorf("seed %d: with %d characters left it is on %v, and unsure is %v", seed, kept, c.Range, c.IsUnsure)
 		} else if isWrong {

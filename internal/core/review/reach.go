@@ -28,7 +28,7 @@ func (t Text) reachingSuggestions(within Range) map[text.PinID]bool {
 func (t Text) findEnds(starts []startOfComment) {
 	ends := map[text.PinID]int{}
 	for end := range t.pinsFrom(0, commentEnd) {
-		if end.Data != witnessData {
+		if end.Data != sentinelData {
 			ends[end.ID] = end.At
 		}
 	}

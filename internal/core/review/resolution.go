@@ -55,7 +55,7 @@ func (all resolutions) replies() (count int) {
 func ResolvedPin(comment string) text.Pin {
 	var w wire.Writer
 	writeShort(&w, comment)
-	return text.Pin{Kind: commentMark, Data: string(w)}
+	return text.Pin{Kind: commentUpdate, Data: string(w)}
 }
 
 // Changes reports whether a resolution finds the comment otherwise than it asks.
@@ -99,12 +99,12 @@ func (t Thread) encode(r Resolution, asker string) text.Pin {
 	w.Text(asker)
 	w.Bool(r.isReply)
 	w.Count(t.resolutions.replies())
-	return text.Pin{Kind: commentMark, Data: string(w)}
+	return text.Pin{Kind: commentUpdate, Data: string(w)}
 }
 
-// resolutionOf is for a pin of the kind commentMark that is no amendment.
-func resolutionOf(mark text.PlacedPin) Resolution {
-	_, rest := cutShort(mark.Data)
+// resolutionOf is for a pin of the kind commentUpdate that is no amendment.
+func resolutionOf(update text.PlacedPin) Resolution {
+	_, rest := cutShort(update.Data)
 	if rest == "" {
 		return Resolution{repliesSeen: sawAllReplies}
 	}

@@ -12,7 +12,7 @@
 // A request asks the deciding site to accept or reject a suggestion. It is a pair of pins around the suggestion.
 // That site answers each request with one edit, a decision, which removes the request (decision.go).
 //
-// A comment is a pin, and a key in the looks of its characters (cover.go). Replies, and the marks that resolve a comment
+// A comment is a pin, and a key in the looks of its characters (cover.go). Replies, and the updates that resolve a comment
 // or amend a remark (amendment.go), are pins at the start of the text.
 package review
 
@@ -34,15 +34,15 @@ const (
 	commentStart
 	commentEnd
 	commentReply
-	commentMark                    // resolves a comment, or amends a remark
-	rankEdge                       // see rank.go
-	margin      = text.LookoutKind // A margin has no data, and so is no lookout.
+	commentUpdate                    // resolves a comment, or amends a remark
+	rankEdge                         // see rank.go
+	margin        = text.LookoutKind // A margin has no data, and so is no lookout.
 )
 
 var (
 	// SuggestionKinds and CommentKinds are the pins on which each list depends.
 	SuggestionKinds = text.KindsOf(openHead, outdatedHead)
-	CommentKinds    = text.KindsOf(commentStart, commentReply, commentMark)
+	CommentKinds    = text.KindsOf(commentStart, commentReply, commentUpdate)
 	// OpenKinds are there while a suggestion waits.
 	OpenKinds = text.KindsOf(openHead)
 	// Kinds is all of this package's, but for stand-ins.

@@ -122,7 +122,7 @@ func TestACommentKeepsItsRangeOnlyWhileSomeOfItsWordsAreLeft(t *testing.T) {
 	const short, long = "thirty days", "thirty days after the date on which the invoice was received"
 	for _, c := range []struct {
 		words, inserted string
-		witnessed       bool
+		hasSentinels    bool
 		kept            Range // of the words
 		want            string
 	}{
@@ -138,8 +138,8 @@ func TestACommentKeepsItsRangeOnlyWhileSomeOfItsWordsAreLeft(t *testing.T) {
 		s, length := newPaper(c.words), len([]rune(c.words))
 		comment := Comment{Range: Range{0, length}, Quote: c.words}
 		pins := comment.Pins()
-		if c.witnessed {
-			pins = append(pins, comment.witnesses()...)
+		if c.hasSentinels {
+			pins = append(pins, comment.sentinels()...)
 		}
 		s.edit(text.Edit{Pins: pins})
 		base := s.Version()

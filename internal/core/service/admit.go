@@ -112,7 +112,7 @@ func (edit *Edit) try(s *Service, c *call) *problem.Error {
 	if c.large != nil && !c.large.pushed() {
 		return s.push(c, edit)
 	}
-	if (strings.Contains(edit.Doc, mesh.VersionMark) || strings.HasPrefix(edit.ID, review.StepPrefix)) && !s.mayDecide() {
+	if (strings.Contains(edit.Doc, mesh.VersionSeparator) || strings.HasPrefix(edit.ID, review.StepPrefix)) && !s.mayDecide() {
 		return s.awaitTerm(c) // A version's name is given once, and a step of a negotiation is taken once, as a document is imported once: see Import.
 	}
 	if edit.Closes != "" {

@@ -17,15 +17,15 @@ func TestARequestWaitsForWhatItsSiteHadVotedFor(t *testing.T) {
 		r.config.Random = func() uint64 { return 2 }
 		r.config.MaxOutdated = 100
 		r.insert("w:1", "30 days")
-		turns := func() {
+		cycles := func() {
 			for range 30 {
 				r.writable = true
 				r.decide(true)
 				r.writable = false
-				r.turn(true)
+				r.cycle(true)
 			}
 		}
-		turns()
+		cycles()
 		d := r.state.Docs.Get("lease")
 		words, _ := r.state.Docs.Text(d, d.Version())
 		s := review.Suggestion{ID: "bot:1", Mode: review.IfUnchanged, Base: d.Version(), Guards: review.TextOf(words, d.Version()).Guards([]text.Patch{{Insert: "1"}})}
@@ -40,9 +40,9 @@ func TestARequestWaitsForWhatItsSiteHadVotedFor(t *testing.T) {
 			r.pipelineOf("lease", d)
 			r.SetState(r.state)
 		}
-		turns()
+		cycles()
 		r.applyRemote("2")
-		turns()
+		cycles()
 		if got := r.ask(&Verdict{Doc: "lease", ID: s.ID}).Verdicts; len(got) != 1 || got[0] != review.Outdated {
 			t.Errorf("one that came %s is %v", way, got)
 		}

@@ -14,7 +14,7 @@ type Caller interface {
 type Awaited uint8
 
 const (
-	Loop      Awaited = iota // its turn, or the commit of its entry
+	Loop      Awaited = iota // its step in the loop, or the commit of its entry
 	Document                 // work on its own document, such as a load, a merge or catching up
 	Elsewhere                // what no work here would hasten, such as tokens
 )

@@ -20,12 +20,12 @@ func TestACallerIsToldWhileItsEditWaitsForItsDocument(t *testing.T) {
 	base := r.insert("alice:1", "a").Version
 	toldAfter := func(runJobs bool, want ...Awaited) {
 		t.Helper()
-		if r.turn(runJobs); !slices.Equal(c.told, want) {
+		if r.cycle(runJobs); !slices.Equal(c.told, want) {
 			t.Fatalf("it has been told %v, not %v", c.told, want)
 		}
 	}
 	r.applyRemote("b")
-	r.turn(false) // A job has the text.
+	r.cycle(false) // A job has the text.
 	r.Submit(&Edit{Doc: "lease", ID: "alice:2", Base: base, Patches: []text.Patch{{Insert: "c"}}}, c)
 	toldAfter(false, Document)
 	r.applyRemote("d")

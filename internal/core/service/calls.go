@@ -12,8 +12,8 @@ import (
 // An edit that names a model call whose debt is paid costs nothing, and a paid debt is forgotten.
 // So the edit gives a receipt: the debt's ID, signed, which shows for ever that the call was made.
 
-// receiptMark parts a receipt's signature from its ID. No hold's ID has one.
-const receiptMark = "\t"
+// receiptSeparator parts a receipt's signature from its ID. No hold's ID has one.
+const receiptSeparator = "\t"
 
 var (
 	errNoSuchCall = problem.New(problem.BadRequest, "that is not the reservation of a model call for this document: "+
@@ -26,14 +26,14 @@ var (
 
 // SplitReceipt reports whether an edit's Hold has the form of a receipt, and returns its parts. Otherwise id is all of it.
 func SplitReceipt(hold string) (id, signature string, isReceipt bool) {
-	return strings.Cut(hold, receiptMark)
+	return strings.Cut(hold, receiptSeparator)
 }
 
 func (s *Service) receipt(hold pool.Hold) string {
 	if !hold.Owed {
 		return ""
 	}
-	return hold.ID + receiptMark + s.signer.signDebt(hold.ID)
+	return hold.ID + receiptSeparator + s.signer.signDebt(hold.ID)
 }
 
 func (s *signer) signDebt(id string) string {

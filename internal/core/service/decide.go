@@ -16,8 +16,8 @@ import (
 // This file is the work of the deciding site. Package decider says why one decision never contradicts another.
 
 const (
-	// decisionsPerTurn keeps one document's requests from holding up the loop.
-	decisionsPerTurn = 64
+	// decisionsPerCycle keeps one document's requests from holding up the loop.
+	decisionsPerCycle = 64
 	// restAfter is how long a document has no requests before the log is told so. It is also the least time between nominations.
 	restAfter = time.Second
 	// lookEvery is how often a document's requests are listed though no merge has called for it, as when its text was replaced.
@@ -114,7 +114,7 @@ func (s *Service) requestsChanged(doc string) {
 	}
 }
 
-// noteRequests has a document's requests looked at in this turn or the next.
+// noteRequests has a document's requests looked at in this cycle or the next.
 func (s *Service) noteRequests(doc string) {
 	if !slices.Contains(s.term.due, doc) {
 		s.term.due = append(s.term.due, doc)
@@ -144,7 +144,7 @@ func (s *Service) decideFor(doc string) {
 		}
 		return d.Admits(base) && !t.IsCold(base)
 	}
-	decisions, requests := p.Decide(t, usable, decisionsPerTurn)
+	decisions, requests := p.Decide(t, usable, decisionsPerCycle)
 	if cold != nil { // They are decided again once it has been decoded.
 		for _, r := range decisions {
 			p.Withdraw(r.Request)

@@ -12,7 +12,7 @@ func TestOnlyTheEntriesOfALapsedCallerAreWaitedFor(t *testing.T) {
 		edit := &Edit{Doc: "lease", ID: "ann:1", Base: r.insert("bob:1", "Rent").Version, Patches: []text.Patch{{Insert: "No "}}}
 		r.Submit(&Guarded{Request: edit, Lapsed: func() bool { return hasLapsed }}, "edit")
 		for len(r.appended) == 0 {
-			r.turn(true)
+			r.cycle(true)
 		}
 		hasLapsed = lapses
 		if waits := new(Lapsed).try(r.Service, new(call)) != nil; waits != lapses {

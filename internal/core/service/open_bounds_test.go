@@ -24,7 +24,7 @@ func TestBugEditsAreRefusedWhileAnUpgradeConvertsTheirDocument(t *testing.T) {
 	r.writable = true
 	r.Submit(&Edit{Doc: "lease", ID: "w:2", Base: base, Patches: []text.Patch{{Insert: "x"}}}, "typing")
 	for end := r.clock.Add(5 * time.Second); r.clock < end; {
-		r.turn(!r.converting["lease"])
+		r.cycle(!r.converting["lease"])
 	}
 	if err := r.answers["typing"].Err; err != nil {
 		t.Errorf("typing got %v", err)

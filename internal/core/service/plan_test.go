@@ -32,7 +32,7 @@ func TestAFarReachingEditIsPlannedInAJob(t *testing.T) {
 		edit := r.writeClauses()
 		edit.Patches = []text.Patch{patch}
 		r.Submit(&edit, "rewrite")
-		if r.turn(false); len(r.appended) > 0 {
+		if r.cycle(false); len(r.appended) > 0 {
 			t.Fatalf("%s, and the loop went through a million characters", name)
 		}
 		r.ask(&edit)
@@ -52,8 +52,8 @@ func TestTypingInAVeryLongLineIsPlannedAtOnce(t *testing.T) {
 	edit := r.writeClauses()
 	edit.Patches = []text.Patch{{At: 300_000, Insert: "x"}}
 	r.Submit(&edit, "key")
-	if r.turn(false); len(r.appended) != 1 {
-		t.Errorf("%d entries were logged in its turn", len(r.appended))
+	if r.cycle(false); len(r.appended) != 1 {
+		t.Errorf("%d entries were logged in its cycle", len(r.appended))
 	}
 }
 
@@ -66,7 +66,7 @@ func TestPlanningAnEditCountsAgainstItsPayer(t *testing.T) {
 		dear.ID, dear.Tokens = fmt.Sprint("mallory:", i), 1<<30
 		r.Submit(&dear, i)
 	}
-	r.turn(false)
+	r.cycle(false)
 	if last := r.answers[99]; last.Err != errOverdrawn || len(r.jobs.Jobs) > 50 {
 		t.Errorf("%d jobs have begun, and the last edit has got %v", len(r.jobs.Jobs), last.Err)
 	}

@@ -96,7 +96,7 @@ type Config struct {
 	History      history.Tuning
 }
 
-// Output is what the Service's caller must pass on at the end of a turn. Its slices are valid until the next.
+// Output is what the Service's caller must pass on at the end of a cycle. Its slices are valid until the next.
 type Output struct {
 	// Changes come before Answers: a Reading reflects all of them.
 	Changes []Change
@@ -112,9 +112,9 @@ type Service struct {
 	state        *state.Machine
 	signer       signer
 	watched      func(doc string) bool
-	pool         pool.Inputs // of this turn, with its clocks
+	pool         pool.Inputs // of this cycle, with its clocks
 	earliestWall time.Time   // by which history expires
-	stampMS      int64       // the time of this turn's edits
+	stampMS      int64       // the time of this cycle's edits
 	out          Output
 
 	submitted  []*call
@@ -180,7 +180,7 @@ var (
 	errUnsure     = problem.New(problem.Behind, "this site cannot be sure that it is up to date: try again, or at another site")
 )
 
-// New returns a Service that must be given its state and its secret before its first turn.
+// New returns a Service that must be given its state and its secret before its first cycle.
 func New(config Config) *Service {
 	s := &Service{config: config, converting: map[string]bool{}}
 	s.history = history.NewKeeper(history.Config{
@@ -215,15 +215,15 @@ func (s *Service) Submit(request Request, tag any) {
 	s.submitted = append(s.submitted, c)
 }
 
-// BeginTurn takes the clocks, as the pool sees them; the time by the slowest site's, or zero if that is not known; and the time that edits are given.
-func (s *Service) BeginTurn(clocks pool.Inputs, earliestWall, stamp time.Time) {
+// BeginCycle takes the clocks, as the pool sees them; the time by the slowest site's, or zero if that is not known; and the time that edits are given.
+func (s *Service) BeginCycle(clocks pool.Inputs, earliestWall, stamp time.Time) {
 	s.pool, s.earliestWall, s.stampMS = clocks, earliestWall, stamp.UnixMilli()
 	clear(s.out.Changes)
 	clear(s.out.Answers)
 	s.out = Output{Changes: s.out.Changes[:0], Answers: s.out.Answers[:0]}
 }
 
-// Output is what this turn has produced.
+// Output is what this cycle has produced.
 func (s *Service) Output() Output { return s.out }
 
 func (s *Service) now() mesh.Instant { return s.pool.Now }

@@ -26,7 +26,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
-// rig is a Service on a log that commits whatever it is given, in the next turn.
+// rig is a Service on a log that commits whatever it is given, in the next cycle.
 type rig struct {
 	*Service
 	t        *testing.T
@@ -136,10 +136,10 @@ func (r *rig) applyRemote(insert string) {
 	r.apply(1, &entry.Entry{Kind: entry.Edit, Doc: "lease", Edit: document.Edit{Edit: edit}})
 }
 
-// turn runs the jobs that the last turn started, if it is told to.
-func (r *rig) turn(runJobs bool) {
+// cycle runs the jobs that the last cycle started, if it is told to.
+func (r *rig) cycle(runJobs bool) {
 	r.clock = r.clock.Add(10 * time.Millisecond)
-	r.BeginTurn(pool.Inputs{Now: r.clock}, time.Time{}, time.Time{})
+	r.BeginCycle(pool.Inputs{Now: r.clock}, time.Time{}, time.Time{})
 	r.state.Docs.SetTime(document.Time{Instant: r.clock, FreshAt: r.clock})
 	if runJobs {
 		r.jobs.Run(r.t)
@@ -163,7 +163,7 @@ func (r *rig) ask(request Request) Answer {
 		if a, answered := r.answers[tag]; answered {
 			return a
 		}
-		r.turn(true)
+		r.cycle(true)
 	}
 }
 
@@ -203,7 +203,7 @@ func TestAReadOfADocumentThatLagsSaysSoAndAFreshOneWaits(t *testing.T) {
 	if _, answered := r.answers["fresh"]; textOf(plain) != "a" || plain.FreshAt > appliedAt || answered {
 		t.Errorf("it reads %q as of %v, and the fresh read is answered: %v", textOf(plain), plain.FreshAt, answered)
 	}
-	r.turn(true)
+	r.cycle(true)
 	if got := textOf(r.answers["fresh"]); got != "ba" {
 		t.Errorf("the fresh read gives %q", got)
 	}
@@ -214,7 +214,7 @@ func TestAReplicaThatBeginsToServeShowsAllThatItHasApplied(t *testing.T) {
 	r := newRig(t, 1<<30)
 	r.insert("w:1", "a")
 	r.serving = false
-	r.turn(true)
+	r.cycle(true)
 	r.applyRemote("b")
 	r.serving = true
 	if got := textOf(r.ask(&Read{Doc: "lease"})); got != "ba" {
@@ -308,8 +308,8 @@ func TestATextThatIsAskedForIsLoadedBeforeTheReplicaServes(t *testing.T) {
 	_, manifest := back.state.Docs.GapOf("lease")
 	back.copyChunks(docs.Tables(), "lease", manifest)
 	back.state.Docs.TextArrived("lease", manifest)
-	back.turn(true)
-	back.turn(true)
+	back.cycle(true)
+	back.cycle(true)
 	if d := back.state.Docs.Get("lease"); back.state.Docs.InMemory() != 1 {
 		t.Errorf("the text, of version %v, is not loaded", d.Version())
 	}
@@ -397,17 +397,17 @@ func TestARecalledEditIsNotRefusedWhileTheNextViewMayKeepItsEntry(t *testing.T) 
 	r := newRig(t, 1<<30)
 	r.insert("w:1", "a")
 	r.Submit(&Edit{Doc: "lease", ID: "w:2", Base: r.ask(&Create{Doc: "lease"}).Version, Patches: []text.Patch{{Insert: "b"}}}, "edit")
-	r.turn(true)
+	r.cycle(true)
 	sent := r.appended[0]
 	r.appended = nil
 	r.Recall(sent)
 	r.apply(1, &entry.Entry{Kind: entry.Erase, Doc: "lease"})
-	r.turn(true)
+	r.cycle(true)
 	if a, answered := r.answers["edit"]; answered {
 		t.Fatalf("it got %s while another site may hold its entry", codeOf(a))
 	}
 	r.apply(0, sent)
-	r.turn(true)
+	r.cycle(true)
 	if a, answered := r.answers["edit"]; !answered || a.Err != nil {
 		t.Errorf("its entry was kept, and it got %s (answered: %v)", codeOf(a), answered)
 	}
@@ -432,12 +432,12 @@ func TestAnotherContentIsNotRefusedWhileTheViewMayChange(t *testing.T) {
 	base := r.insert("w:1", "a").Version
 	r.changing = true
 	r.Submit(&Edit{Doc: "lease", ID: "w:1", Base: base, Patches: []text.Patch{{Insert: "b"}}}, "rival")
-	r.turn(true)
+	r.cycle(true)
 	if a, answered := r.answers["rival"]; answered {
 		t.Fatalf("it got %s while the next view may keep it", codeOf(a))
 	}
 	r.changing = false
-	r.turn(true)
+	r.cycle(true)
 	if got := codeOf(r.answers["rival"]); got != "id_reused" {
 		t.Errorf("once the view stands, it gets %s", got)
 	}
@@ -449,9 +449,9 @@ func TestNothingIsLoggedForARequestWhoseRightEndsWhileItWaits(t *testing.T) {
 	r.lag = 2 * time.Second
 	edit := &Edit{Doc: "lease", ID: "mallory:1", Base: base, Patches: []text.Patch{{Delete: 1}}}
 	r.Submit(&Guarded{Request: edit, Lapsed: func() bool { return lapsed }}, "edit")
-	r.turn(true)
+	r.cycle(true)
 	r.lag, lapsed = 0, true
-	r.turn(true)
+	r.cycle(true)
 	if len(r.appended) > 0 || r.answers["edit"].Err != ErrLapsed {
 		t.Errorf("%d entries were logged, and the answer is %+v", len(r.appended), r.answers["edit"])
 	}
@@ -467,13 +467,13 @@ func TestARequestThatOutwaitsItsLeaseIsLoggedOnlyIfThatIsRenewed(t *testing.T) {
 		edit := &Edit{Doc: "lease", ID: "w:2", Base: r.insert("w:1", "a").Version, Patches: []text.Patch{{Delete: 1}}}
 		r.lag = 2 * time.Second
 		r.Submit(&Guarded{Request: edit, Lease: lease}, "edit")
-		r.turn(true)
+		r.cycle(true)
 		r.lag, lease.holds = 0, false
-		if r.turn(true); len(r.appended) > 0 || r.answers["edit"].Err != nil {
+		if r.cycle(true); len(r.appended) > 0 || r.answers["edit"].Err != nil {
 			t.Fatalf("before its renewal, %d entries were logged, and the answer is %+v", len(r.appended), r.answers["edit"])
 		}
 		*lease = fixedLease{holds: isRenewed}
-		if r.turn(true); len(r.appended) > 0 != isRenewed || r.answers["edit"].Err == nil != isRenewed {
+		if r.cycle(true); len(r.appended) > 0 != isRenewed || r.answers["edit"].Err == nil != isRenewed {
 			t.Errorf("renewed: %v, but %d entries were logged, and the answer is %+v", isRenewed, len(r.appended), r.answers["edit"])
 		}
 	}
@@ -486,12 +486,12 @@ func TestStaleSiteLogsNoEditOrHoldForADocumentThatMayBeErased(t *testing.T) {
 	r.Submit(&Edit{Doc: "lease", ID: "w:2", Base: base, Patches: []text.Patch{{Insert: "b"}}}, "edit")
 	r.Submit(&PoolRequest{Doc: "lease", Request: pool.Request{Kind: pool.Reserve, Hold: "h", Tokens: 1}}, "hold")
 	r.Submit(&Create{Doc: "lease"}, "creation")
-	if r.turn(true); len(r.appended) > 0 {
+	if r.cycle(true); len(r.appended) > 0 {
 		t.Fatal("a stale site logged an entry")
 	}
 	r.apply(1, &entry.Entry{Kind: entry.Erase, Doc: "lease"})
 	r.lag = 0
-	r.turn(true)
+	r.cycle(true)
 	for _, tag := range []string{"edit", "hold", "creation"} {
 		if got := r.answers[tag]; got.Err != errErased {
 			t.Errorf("the %s got %+v", tag, got)
@@ -554,7 +554,7 @@ func TestARecalledDebtIsNotMadeAgain(t *testing.T) {
 	logged := &entry.Entry{Kind: entry.Note}
 	logged.Request = c
 	r.Recall(logged)
-	r.turn(true)
+	r.cycle(true)
 	if a := r.answers["owe"]; a.Err != errDebtUnknown {
 		t.Errorf("it got %v, and logged %d entries", a.Err, len(r.appended))
 	}

@@ -40,7 +40,7 @@ func errChanged(kind setting.Kind) *problem.Error {
 
 // ownerOf is the document whose settings bear on a name, which may be a companion's.
 func ownerOf(name string) string {
-	owner, _, _ := strings.Cut(name, mesh.VersionMark)
+	owner, _, _ := strings.Cut(name, mesh.VersionSeparator)
 	return owner
 }
 

@@ -136,7 +136,7 @@ func (s *Service) steer() bool {
 	return len(ops) > 0
 }
 
-// Report tells the node's board how the account stands, before the turn's answers go out. It is silent until the replica serves: a learner's or an old disk's figures would mislead the others.
+// Report tells the node's board how the account stands, before the cycle's answers go out. It is silent until the replica serves: a learner's or an old disk's figures would mislead the others.
 func (s *Service) Report() {
 	if !s.config.Log.Serving() {
 		return

@@ -20,7 +20,7 @@ func TestAnExpiredHoldWaitsForItsKeeper(t *testing.T) {
 	}
 	r.apply(keeper, &entry.Entry{Kind: entry.Note, Op: op})
 	for age, expired := range map[time.Duration]bool{time.Second: false, time.Minute: true} {
-		r.BeginTurn(pool.Inputs{Now: r.clock, Today: 5, Wall: made.Add(age)}, time.Time{}, time.Time{})
+		r.BeginCycle(pool.Inputs{Now: r.clock, Today: 5, Wall: made.Add(age)}, time.Time{}, time.Time{})
 		if r.WaitsFor(keeper) != expired || r.WaitsFor(other) {
 			t.Errorf("after %v it waits for the keeper: %v; for another: %v", age, r.WaitsFor(keeper), r.WaitsFor(other))
 		}
@@ -32,14 +32,14 @@ func TestAHistoryAgesWhileItIsIndexedOnlyIfAnEditComes(t *testing.T) {
 		r := newRig(t, 1<<30)
 		r.insert("w:1", "a")
 		r.Submit(&History{Doc: "lease"}, "history")
-		r.turn(false)
+		r.cycle(false)
 		asked := r.clock
 		if editComes {
 			r.applyRemote("b")
 		}
 		r.clock = r.clock.Add(1200 * time.Millisecond)
-		for turns := 0; r.answers["history"].Past == nil; turns++ {
-			if r.turn(true); turns > 100 {
+		for cycles := 0; r.answers["history"].Past == nil; cycles++ {
+			if r.cycle(true); cycles > 100 {
 				t.Fatalf("the history got %v", r.answers["history"].Err)
 			}
 		}

@@ -11,8 +11,8 @@ import (
 // Ballot orders view changes, as in Paxos, and names the view that one makes. The zero ballot means none.
 // Entries and votes always travel with the ballot of their view, since another view may number other entries alike.
 type Ballot struct {
-	Round uint64
-	Mark  uint64 // differs between any two view changes of one round
+	Round  uint64
+	Digest uint64 // differs between any two view changes of one round
 }
 
 func (b Ballot) IsZero() bool { return b.Round == 0 }
@@ -21,12 +21,12 @@ func (b Ballot) Less(c Ballot) bool {
 	if b.Round != c.Round {
 		return b.Round < c.Round
 	}
-	return b.Mark < c.Mark
+	return b.Digest < c.Digest
 }
 
 func (b Ballot) Write(w *wire.Writer) {
 	w.Uint(b.Round)
-	w.Uint(b.Mark)
+	w.Uint(b.Digest)
 }
 
 func ReadBallot(r *wire.Reader) Ballot { return Ballot{r.Uint(), r.Uint()} }
@@ -36,10 +36,10 @@ func (b Ballot) Proto() *pb.Ballot {
 	if b == (Ballot{}) {
 		return nil
 	}
-	return &pb.Ballot{Round: b.Round, Mark: b.Mark}
+	return &pb.Ballot{Round: b.Round, Digest: b.Digest}
 }
 
-func BallotFromProto(m *pb.Ballot) Ballot { return Ballot{m.GetRound(), m.GetMark()} }
+func BallotFromProto(m *pb.Ballot) Ballot { return Ballot{m.GetRound(), m.GetDigest()} }
 
 // Dot names one entry of a shard: the site whose log it is in, and its number there.
 type Dot struct {

@@ -29,15 +29,15 @@ func (s slot) isPurged() bool { return s.part() == purgedBefore }
 
 // anchors are all that is tied to a leaf's characters. They move when its characters do.
 type anchors struct {
-	marks    markList
-	brackets []bracket // in no particular order
-	pins     pinList
-	looks    *leafLooks
-	scene    *scene
+	footprints footprintList
+	brackets   []bracket // in no particular order
+	pins       pinList
+	looks      *leafLooks
+	scene      *scene
 	totals
 }
 
-// totals spare those who visit every leaf from reading its marks and brackets.
+// totals spare those who visit every leaf from reading its footprints and brackets.
 type totals struct {
 	opened     int32 // how many more open than close, whichever versions count them
 	rivalBytes int32 // what the brackets point to
@@ -45,10 +45,10 @@ type totals struct {
 
 func (a *anchors) recount() {
 	a.totals = totals{}
-	for _, m := range a.marks.spread {
+	for _, m := range a.footprints.spread {
 		a.opened += int32(m.depth())
 	}
-	for _, p := range a.marks.piles {
+	for _, p := range a.footprints.piles {
 		a.opened += int32(p.depth() * len(p.patches))
 	}
 	for i := range a.brackets {
@@ -68,23 +68,23 @@ func (a *anchors) addBracket(b bracket) {
 }
 
 func (a *anchors) weight() int {
-	return a.marks.weight() + a.pins.weight() + capacity(a.brackets) + int(a.rivalBytes) + a.looks.weight() + a.scene.weight()
+	return a.footprints.weight() + a.pins.weight() + capacity(a.brackets) + int(a.rivalBytes) + a.looks.weight() + a.scene.weight()
 }
 
 func (a *anchors) isEmpty() bool {
-	return len(a.pins.pins)+len(a.brackets) == 0 && a.marks.isEmpty() && a.looks == nil && a.scene == nil
+	return len(a.pins.pins)+len(a.brackets) == 0 && a.footprints.isEmpty() && a.looks == nil && a.scene == nil
 }
 
 func (a *anchors) clone() anchors {
 	c := *a
 	c.pins.pins, c.brackets = slices.Clone(a.pins.pins), slices.Clone(a.brackets)
-	c.marks = a.marks.clone()
+	c.footprints = a.footprints.clone()
 	c.looks, c.scene = a.looks.clone(), a.scene.clone()
 	return c
 }
 
 func (a *anchors) prefetchAnchors() {
-	prefetch(a.marks.spread)
+	prefetch(a.footprints.spread)
 	prefetch(a.brackets)
 }
 
@@ -96,7 +96,7 @@ func (l *leaf) makeRoomAt(p place, count int) {
 	at, distance := slotOf(l.storedBefore(p), purgedBefore), slotOf(count, 0)
 	l.looks.makeRoom(at.char(), count)
 	l.pins.makeRoom(at, distance)
-	l.marks.makeRoom(at, distance)
+	l.footprints.makeRoom(at, distance)
 	l.scene.makeRoom(at, distance)
 	for i := range l.brackets {
 		l.brackets[i].slot += slot(bit(l.brackets[i].slot >= at)) * distance
@@ -137,9 +137,9 @@ func (d *Doc) shareAnchors(a *anchors, pieces []*leaf) {
 			to = endSlot
 		}
 		l.takePoints(a, from, to, -start)
-		l.marks, l.scene = a.marks.share(from, to), a.scene.share(from, to)
+		l.footprints, l.scene = a.footprints.share(from, to), a.scene.share(from, to)
 		l.looks = a.looks.cut(start.char(), start.char()+l.stored)
-		d.pileUp(&l.marks)
+		d.pileUp(&l.footprints)
 		l.recount()
 		from, start = to, to
 	}
@@ -149,7 +149,7 @@ func (d *Doc) shareAnchors(a *anchors, pieces []*leaf) {
 func joinedAnchors(l, r *leaf) anchors {
 	joined, start := l.anchors.clone(), slotOf(l.stored, 0)
 	joined.takePoints(&r.anchors, startSlot, endSlot, start)
-	joined.marks = l.marks.joined(&r.marks, start)
+	joined.footprints = l.footprints.joined(&r.footprints, start)
 	joined.looks = l.looks.joined(l.stored, r.looks)
 	joined.scene = l.scene.joined(start, r.scene)
 	joined.recount()
@@ -185,7 +185,7 @@ func (a *anchors) closeUp(runs purgedRuns) {
 	for i := range a.brackets {
 		a.brackets[i].slot = runs.after(a.brackets[i].slot)
 	}
-	a.marks.closeUp(runs)
+	a.footprints.closeUp(runs)
 }
 
 // slotReader turns a leaf's slots, which it must be given in order, into offsets in the text at a version.

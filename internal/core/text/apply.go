@@ -71,9 +71,9 @@ func (d *Doc) Apply(e *Edit) Change {
 	switch {
 	case d.limits.ignoresConflicts || e.Converted:
 	case e.Proposal != nil:
-		m.markProposal()
+		m.placeProposalFootprints()
 	default:
-		m.markPatches()
+		m.placeFootprints()
 	}
 	if e.Settles != nil {
 		m.settleConflict()

@@ -9,14 +9,14 @@ import (
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
-// bracket is what lasts of the ends of marks that were in conflict, once their patches have settled.
+// bracket is what lasts of the ends of footprints that were in conflict, once their patches have settled.
 //
-// A slot is in conflict if more marks open before it than close. So brackets need no names, and a
+// A slot is in conflict if more footprints open before it than close. So brackets need no names, and a
 // sweep can fold them together a leaf at a time. What is left is bounded by the text.
 // It does so only if their conflict is crowded (scene.go). Until then each rival has two brackets of its own.
 type bracket struct {
 	slot   slot
-	depth  int32      // how many marks open here, or if it is negative, close
+	depth  int32      // how many footprints open here, or if it is negative, close
 	when   *condition // nil if every usable version counts it
 	rivals string     // a packed rivalSet, which belongs to the conflict that the bracket is in
 	span   ConflictID // the one rival that opens here, if the leaf's scene has its span
@@ -45,12 +45,12 @@ func (c *condition) lastsFrom(v mesh.Vector) bool {
 	return c == nil || c.settled == firsts{} && c.holdsAt(v)
 }
 
-// compareBrackets puts an opening first, since one mark's two ends may have been purged to the same slot.
+// compareBrackets puts an opening first, since one footprint's two ends may have been purged to the same slot.
 func compareBrackets(a, b bracket) int {
 	return cmp.Or(cmp.Compare(a.slot, b.slot), cmp.Compare(b.depth, a.depth))
 }
 
-// folder is the state that one sweep needs for turning marks into brackets.
+// folder is the state that one sweep needs for turning footprints into brackets.
 type folder struct {
 	unsettled patchID // the first that has not settled
 	end       patchID // no patch from here on has settled
@@ -60,12 +60,12 @@ type folder struct {
 	// Of the leaves that have been swept:
 	isCounted bool
 	depth     int32   // the sum of their lasting brackets
-	oldest    patchID // no mark in them is older
+	oldest    patchID // no footprint in them is older
 	carried   members // of the conflict that goes on beyond them. See putDown.
 
 	stage   stage
-	few     members // reused
-	crowded []mark  // of this leaf
+	few     members     // reused
+	crowded []footprint // of this leaf
 	set     rivalSet
 	lasting []end
 	room    wire.Writer
@@ -105,7 +105,7 @@ func (p *purge) prepareFolding(budget int) (work int) {
 }
 
 func (f *folder) pass(l *leaf, target mesh.Vector) {
-	f.oldest = l.marks.oldest(f.oldest)
+	f.oldest = l.footprints.oldest(f.oldest)
 	for _, b := range l.brackets {
 		if b.when.lastsFrom(target) {
 			f.depth += b.depth
@@ -122,10 +122,10 @@ func (f *folder) needsFolding(b bracket, target mesh.Vector) bool {
 	return b.when.lastsFrom(target) || b.when.settled.anyIn(target)
 }
 
-// settleMarks turns a leaf's settled marks into brackets, and folds those. It returns the work done, in segments.
-func (p *purge) settleMarks(a address) (work int, wasFolded bool) {
+// settleFootprints turns a leaf's settled footprints into brackets, and folds those. It returns the work done, in segments.
+func (p *purge) settleFootprints(a address) (work int, wasFolded bool) {
 	l, f, target := p.leafAt(a), p.folder, p.sweep.target
-	if l.marks.oldest(f.end) == f.end && !slices.ContainsFunc(l.brackets, func(b bracket) bool { return f.needsFolding(b, target) }) {
+	if l.footprints.oldest(f.end) == f.end && !slices.ContainsFunc(l.brackets, func(b bracket) bool { return f.needsFolding(b, target) }) {
 		f.pass(l, target)
 		return 0, false
 	}
@@ -139,7 +139,7 @@ func (p *purge) settleMarks(a address) (work int, wasFolded bool) {
 		return b.when.settled.anyIn(target)
 	})
 	last, notes := f.end, patchNotes{}
-	own.marks.remove(f.unsettled, f.end, func(c mark) bool {
+	own.footprints.remove(f.unsettled, f.end, func(c footprint) bool {
 		work += 2
 		if c.patch() != last {
 			last, notes = c.patch(), p.patches.notesOf(c.patch())
@@ -158,7 +158,7 @@ func (p *purge) settleMarks(a address) (work int, wasFolded bool) {
 	work += workPerBracket*len(f.lasting) + p.fold(own)
 	own.brackets = shrinkToFit(own.brackets)
 	own.recount()
-	f.oldest = own.marks.oldest(f.oldest)
+	f.oldest = own.footprints.oldest(f.oldest)
 	return work, true
 }
 
@@ -166,8 +166,8 @@ func (p *purge) hasAll(copies dots) bool {
 	return !slices.ContainsFunc(copies[:], func(d dot) bool { return d != never && !p.target.has(d) })
 }
 
-// keepEnds keeps the ends of a settled mark, if its patch has rivals. It can get no more now.
-func (p *purge) keepEnds(own *anchors, c mark, settled firsts) {
+// keepEnds keeps the ends of a settled footprint, if its patch has rivals. It can get no more now.
+func (p *purge) keepEnds(own *anchors, c footprint, settled firsts) {
 	f, rivals := p.folder, p.patches.rivalsOf(c.patch())
 	if rivals == noDots {
 		return
@@ -224,7 +224,7 @@ func (p *purge) fold(own *anchors) (work int) {
 	beginsCrowded := !f.carried.isEmpty() || f.depth > f.stage.countLasting()
 	f.crowded = f.crowded[:0]
 	if beginsCrowded && f.depth > 0 {
-		f.crowded = append(f.crowded, mark{from: startSlot, to: endSlot})
+		f.crowded = append(f.crowded, footprint{from: startSlot, to: endSlot})
 	}
 	for i, e := range f.lasting {
 		if f.depth += e.depth; f.depth > 0 && i < len(f.lasting)-1 {
@@ -233,7 +233,7 @@ func (p *purge) fold(own *anchors) (work int) {
 		if ends := f.lasting[first : i+1]; beginsCrowded || p.areCrowded(ends) {
 			work += p.foldCrowded(own, ends, before)
 			if first > 0 || len(f.crowded) == 0 {
-				f.crowded = append(f.crowded, mark{from: ends[0].slot, to: endSlot})
+				f.crowded = append(f.crowded, footprint{from: ends[0].slot, to: endSlot})
 			}
 			if f.depth <= 0 {
 				f.crowded[len(f.crowded)-1].to = e.slot
@@ -248,7 +248,7 @@ func (p *purge) fold(own *anchors) (work int) {
 	}
 	// A rival that opens in a crowded conflict joins that, or else its settlement passes the rival by. Either way it needs no scene.
 	for i, b := range own.brackets {
-		if b.span != 0 && slices.ContainsFunc(f.crowded, func(r mark) bool { return r.from <= b.slot && b.slot <= r.to }) && b.when != nil {
+		if b.span != 0 && slices.ContainsFunc(f.crowded, func(r footprint) bool { return r.from <= b.slot && b.slot <= r.to }) && b.when != nil {
 			own.brackets[i].span = 0
 		}
 	}

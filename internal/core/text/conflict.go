@@ -11,7 +11,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
-// Two patches are rivals if neither's base has the other, and their spans share a gap between characters (mark.go). If they have one author, both must also replace a same character.
+// Two patches are rivals if neither's base has the other, and their spans share a gap between characters (footprint.go). If they have one author, both must also replace a same character.
 // A version has a conflict wherever it has a patch and one of its rivals, unless it also has an edit that settled that
 // patch. The conflict covers all that lies between the patch's two neighbours in its base text, and those that touch are one.
 
@@ -124,7 +124,7 @@ func (r *conflictReader) patchesAnsweringTo(id ConflictID) (patches []patchID) {
 
 func (a *anchors) mayAnswerTo(id ConflictID, patches []patchID) bool {
 	for _, p := range patches {
-		for range a.marks.endsOf(p, p.plus(1)) {
+		for range a.footprints.endsOf(p, p.plus(1)) {
 			return true
 		}
 	}
@@ -190,10 +190,10 @@ func (f *Frozen) newConflictReader(at mesh.Vector) *conflictReader {
 	return &conflictReader{Frozen: f, at: versionSetOf(at), details: f.newExcerptReader(readerBytes)}
 }
 
-// end is a bracket, or an end of a mark.
+// end is a bracket, or an end of a footprint.
 type end struct {
 	bracket
-	index int // in the leaf's brackets, or -1 for a mark
+	index int // in the leaf's brackets, or -1 for a footprint
 	patch patchID
 }
 
@@ -208,7 +208,7 @@ func (r *metadata) openEnds(l *leaf, v *versionSet) iter.Seq[end] {
 				return
 			}
 		}
-		for c := range l.marks.ends {
+		for c := range l.footprints.ends {
 			if !r.patches.isOpenAt(v, c.patch()) {
 				continue
 			}
@@ -271,11 +271,11 @@ func (r *conflictReader) extents(from, to int) iter.Seq[*extent] {
 	}
 }
 
-// sinceLastGap returns the leaves before one, back to where no mark or bracket reaches from one leaf to the next.
+// sinceLastGap returns the leaves before one, back to where no footprint or bracket reaches from one leaf to the next.
 func (r *conflictReader) sinceLastGap(first *leaf) []*leaf {
 	leaves, swept := slices.Collect(r.leaves()), r.sweptLeaves()
 	index := slices.Index(leaves, first)
-	// A sweep drops the two ends of a mark at different times, so count from the side that it is not on.
+	// A sweep drops the two ends of a footprint at different times, so count from the side that it is not on.
 	var reaching int32
 	for i, l := range leaves {
 		reaching += l.opened * int32(bit(index < swept && i < index)-bit(index >= swept && i >= index))
@@ -290,7 +290,7 @@ func (r *conflictReader) sinceLastGap(first *leaf) []*leaf {
 	return leaves[start:index]
 }
 
-// depthBefore counts the marks that are open at the start of a leaf.
+// depthBefore counts the footprints that are open at the start of a leaf.
 func (r *conflictReader) depthBefore(first *leaf) (depth int) {
 	included := r.patches.excerpts.firstOutside(r.at.vector)
 	// A look at a record is a cache miss. Few are needed, since most patches either have both their ends in one leaf or are born.
@@ -306,12 +306,12 @@ func (r *conflictReader) depthBefore(first *leaf) (depth int) {
 		for _, b := range l.brackets {
 			depth += int(b.depth) * bit(b.when.holdsAt(r.at.vector))
 		}
-		for _, m := range l.marks.spread {
+		for _, m := range l.footprints.spread {
 			if m.depth() != 0 {
 				add(m.marker, m.depth())
 			}
 		}
-		for _, p := range l.marks.piles {
+		for _, p := range l.footprints.piles {
 			for i := 0; p.depth() != 0 && i < len(p.patches); i++ {
 				add(markerOf(p.patches[i], p.marker), p.depth())
 			}
@@ -442,7 +442,7 @@ func (d *Doc) passBy(base *versionSet, site mesh.Site, settled Settlement) {
 				opening = append(opening, end{bracket: b, index: i})
 			}
 		}
-		for c := range l.marks.ends {
+		for c := range l.footprints.ends {
 			if c.opens() && base.hasAny(d.patches.copiesOf(c.patch())) && !d.patches.isOpenAt(base, c.patch()) {
 				opening = append(opening, end{bracket{slot: c.from}, -1, c.patch()})
 			}
@@ -471,15 +471,15 @@ func (d *Doc) IgnoreConflicts() {
 	own.ignoresConflicts = true
 	d.limits, d.sweep.purge = &own, nil
 	for a := (address{}); a.block < len(d.blocks); a = d.following(a) {
-		if l := d.leafAt(a); len(l.brackets) > 0 || !l.marks.isEmpty() || l.scene != nil {
+		if l := d.leafAt(a); len(l.brackets) > 0 || !l.footprints.isEmpty() || l.scene != nil {
 			x := d.ownAnchors(a)
 			*x = anchors{pins: x.pins, looks: x.looks}
 		}
 	}
 	for _, b := range d.blocks {
-		b.marks = markList{}
+		b.footprints = footprintList{}
 	}
-	d.marks = markList{}
+	d.footprints = footprintList{}
 	d.patches.forgetBefore(d.patches.end(), &d.generations)
 	d.weigh()
 }

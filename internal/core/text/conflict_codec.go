@@ -26,26 +26,26 @@ const (
 	flagRivalAt              // and the next two: it has a rival at that site
 )
 
-// The columns of a part of marks and brackets, which is for the same leaves as a part of those.
+// The columns of a part of footprints and brackets, which is for the same leaves as a part of those.
 const (
-	colMarkCounts  = 0
-	colMarkFlags   = colMarkCounts + 1
-	colMarkPatches = colMarkFlags + 1   // spread: from the mark before
-	colMarkSlots   = colMarkPatches + 2 // spread: of its first end
-	colMarkLengths = colMarkSlots + 2
-	colBrackets    = colMarkLengths + 1
-	colRivals      = colBrackets + 1 // text
-	markColumns    = colRivals + 1
+	colFootprintCounts  = 0
+	colFootprintFlags   = colFootprintCounts + 1
+	colFootprintPatches = colFootprintFlags + 1   // spread: from the footprint before
+	colFootprintSlots   = colFootprintPatches + 2 // spread: of its first end
+	colFootprintLengths = colFootprintSlots + 2
+	colBrackets         = colFootprintLengths + 1
+	colRivals           = colBrackets + 1 // text
+	footprintColumns    = colRivals + 1
 )
 
-// The bits of colMarkFlags, after a marker's.
+// The bits of colFootprintFlags, after a marker's.
 const flagOpens, flagCloses = 1 << markerFlags, 2 << markerFlags
 
 // pagesInPart keeps a part of excerpts to about half a megabyte.
 const pagesInPart = 24
 
-// conflictParts is a head, and then the excerpts, the patch records, the marks and brackets of each group of leaves, and their scenes.
-// It leaves out the marks that have no end, and those of blocks: see markBlocks.
+// conflictParts is a head, and then the excerpts, the patch records, the footprints and brackets of each group of leaves, and their scenes.
+// It leaves out the footprints that have no end, and those of blocks: see placeBlockFootprints.
 func (f *Frozen) conflictParts(groups [][]*leaf) (parts []partEncoder) {
 	t := &f.patches
 	parts = append(parts, func(w *columnWriter) []byte { return t.encodeHead(w, groups) })
@@ -56,7 +56,7 @@ func (f *Frozen) conflictParts(groups [][]*leaf) (parts []partEncoder) {
 		parts = append(parts, func(w *columnWriter) []byte { return f.encodePatchRecords(w, n, min(n+recordsInPart, t.records.count)) })
 	}
 	for _, leaves := range groups {
-		parts = append(parts, func(w *columnWriter) []byte { return encodeMarks(w, leaves, t.first()) })
+		parts = append(parts, func(w *columnWriter) []byte { return encodeFootprints(w, leaves, t.first()) })
 	}
 	return append(parts, sceneParts(groups)...)
 }
@@ -64,7 +64,7 @@ func (f *Frozen) conflictParts(groups [][]*leaf) (parts []partEncoder) {
 // decodeConflicts reads what conflictParts wrote.
 func (d *Doc) decodeConflicts(r *imageReader, leaves []*leaf) {
 	groups := d.decodePatches(r, leaves, readRestOfNotes, patchColumns, d.decodePatchRecords)
-	r.decodeParts(uint64(len(groups)), markColumns, func(i int, p part) error { return d.decodeMarks(p, groups[i]) })
+	r.decodeParts(uint64(len(groups)), footprintColumns, func(i int, p part) error { return d.decodeFootprints(p, groups[i]) })
 	decodeScenes(r, groups)
 }
 
@@ -246,44 +246,44 @@ func (d *Doc) readRivals(flags byte, last *frontier, ages part) {
 	}
 }
 
-func encodeMarks(out *columnWriter, leaves []*leaf, first patchID) []byte {
+func encodeFootprints(out *columnWriter, leaves []*leaf, first patchID) []byte {
 	c := &out.columns
-	writeShape := func(m mark) {
+	writeShape := func(m footprint) {
 		opens, closes := m.from != beforeAll, m.to != endSlot
-		c[colMarkFlags].Byte(byte(m.flags()) | byte(bit(opens)*flagOpens|bit(closes)*flagCloses))
+		c[colFootprintFlags].Byte(byte(m.flags()) | byte(bit(opens)*flagOpens|bit(closes)*flagCloses))
 		if !opens {
 			m.from = m.to
 		} else if closes {
-			c[colMarkLengths].Count(int(m.to - m.from))
+			c[colFootprintLengths].Count(int(m.to - m.from))
 		}
-		spread(c[colMarkSlots:colMarkLengths], uint64(m.from-startSlot))
+		spread(c[colFootprintSlots:colFootprintLengths], uint64(m.from-startSlot))
 	}
 	var last patchID
 	writePatch := func(id patchID) {
-		spread(c[colMarkPatches:colMarkSlots], uint64(id.compare(last)))
+		spread(c[colFootprintPatches:colFootprintSlots], uint64(id.compare(last)))
 		last = id
 	}
 	for _, l := range leaves {
 		count := 0
 		last = first
-		for _, m := range l.marks.spread {
+		for _, m := range l.footprints.spread {
 			if !m.onlyPasses() {
 				writeShape(m)
 				writePatch(m.patch())
 				count++
 			}
 		}
-		c[colMarkCounts].Count(count)
-		for _, p := range l.marks.piles {
+		c[colFootprintCounts].Count(count)
+		for _, p := range l.footprints.piles {
 			if last = first; !p.onlyPasses() {
-				c[colMarkCounts].Count(len(p.patches))
-				writeShape(p.mark)
+				c[colFootprintCounts].Count(len(p.patches))
+				writeShape(p.footprint)
 				for _, id := range p.patches {
 					writePatch(id)
 				}
 			}
 		}
-		c[colMarkCounts].Count(0)
+		c[colFootprintCounts].Count(0)
 		c[colBrackets].Count(len(l.brackets))
 		for _, b := range l.brackets {
 			b.write(&c[colBrackets])
@@ -293,36 +293,36 @@ func encodeMarks(out *columnWriter, leaves []*leaf, first patchID) []byte {
 	return out.pack(colRivals, 1)
 }
 
-func (d *Doc) decodeMarks(p part, leaves []*leaf) error {
-	readShape := func(last slot) mark {
-		flags := p[colMarkFlags].Byte()
-		at := startSlot + slot(p[colMarkSlots:colMarkLengths].gather(uint64(last-startSlot)+1))
-		m := mark{at, endSlot, marker(flags).flags()}
+func (d *Doc) decodeFootprints(p part, leaves []*leaf) error {
+	readShape := func(last slot) footprint {
+		flags := p[colFootprintFlags].Byte()
+		at := startSlot + slot(p[colFootprintSlots:colFootprintLengths].gather(uint64(last-startSlot)+1))
+		m := footprint{at, endSlot, marker(flags).flags()}
 		if flags&flagOpens == 0 {
 			m.from, m.to = beforeAll, at
 		} else if flags&flagCloses != 0 {
-			m.to = readSlot(p[colMarkLengths], at, last)
+			m.to = readSlot(p[colFootprintLengths], at, last)
 		}
 		return m
 	}
-	readCount := func() int { return int(p[colMarkCounts].Below(uint64(len(p[colMarkPatches].Rest()) + 1))) }
+	readCount := func() int { return int(p[colFootprintCounts].Below(uint64(len(p[colFootprintPatches].Rest()) + 1))) }
 	for _, l := range leaves {
-		l.marks.spread = make([]mark, readCount())
+		l.footprints.spread = make([]footprint, readCount())
 		last := d.patches.first()
-		for i := range l.marks.spread {
+		for i := range l.footprints.spread {
 			m := readShape(l.lastSlot())
-			last = d.readMarkedPatch(p[colMarkPatches:colMarkSlots], last)
-			l.marks.spread[i] = mark{m.from, m.to, markerOf(last, m.marker)}
+			last = d.readFootprintPatch(p[colFootprintPatches:colFootprintSlots], last)
+			l.footprints.spread[i] = footprint{m.from, m.to, markerOf(last, m.marker)}
 		}
 		for count := readCount(); count > 0; count = readCount() {
-			pile := pile{mark: readShape(l.lastSlot())}
+			pile := pile{footprint: readShape(l.lastSlot())}
 			for last = d.patches.first(); count > 0; count-- {
-				if last = d.readMarkedPatch(p[colMarkPatches:colMarkSlots], last); p[colMarkPatches].Err() != nil {
+				if last = d.readFootprintPatch(p[colFootprintPatches:colFootprintSlots], last); p[colFootprintPatches].Err() != nil {
 					return wire.ErrMalformed
 				}
 				d.patches.extend(&pile, last)
 			}
-			l.marks.piles = append(l.marks.piles, pile)
+			l.footprints.piles = append(l.footprints.piles, pile)
 		}
 		if l.readBrackets(p[colBrackets], p[colRivals]); p.failed() {
 			break
@@ -331,8 +331,8 @@ func (d *Doc) decodeMarks(p part, leaves []*leaf) error {
 	return p.end()
 }
 
-// readMarkedPatch reads the distance from one patch to another, and checks that all is kept of that which a mark needs.
-func (d *Doc) readMarkedPatch(steps part, last patchID) patchID {
+// readFootprintPatch reads the distance from one patch to another, and checks that all is kept of that which a footprint needs.
+func (d *Doc) readFootprintPatch(steps part, last patchID) patchID {
 	t := &d.patches
 	id := last.plus(int(steps.gather(uint64(t.end().compare(last)))))
 	if id == t.end() || id.before(t.excerpts.page(0).first) {
@@ -351,7 +351,7 @@ func (b *bracket) write(w *wire.Writer) {
 	}
 }
 
-// readBrackets must follow the leaf's marks.
+// readBrackets must follow the leaf's footprints.
 func (l *leaf) readBrackets(r, rivals *wire.Reader) {
 	l.brackets = make([]bracket, r.Count())
 	for i := range l.brackets {

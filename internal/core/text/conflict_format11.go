@@ -11,7 +11,7 @@ import (
 // This reads the conflicts of an image of format 3, which stores of formats 8 to 11 have. It must never change.
 //
 // A patch then had a claim for each stretch of the characters that it deleted, and for a side of each neighbour.
-// Its first and last claims give its marks. Its record had its ID, from which its edit's key follows, and another hash of its author.
+// Its first and last claims give its footprints. Its record had its ID, from which its edit's key follows, and another hash of its author.
 
 const (
 	colOldFlags, colOldSteps, colOldIDs, colOldRivalAges, colOldAuthors, oldPatchColumns = 0, 1, 2, 3, 6, 7
@@ -102,12 +102,12 @@ func keyOf(id ConflictID) uint64 {
 }
 
 func (d *Doc) decodeClaims(p part, l *leaf, echoes map[patchID][]marker) {
-	marks, lastSlot := map[patchID]mark{}, l.lastSlot()
-	var all []mark
+	footprints, lastSlot := map[patchID]footprint{}, l.lastSlot()
+	var all []footprint
 	add := func(id patchID, flags byte, from, to slot) {
-		m, isKnown := marks[id]
+		m, isKnown := footprints[id]
 		if !isKnown {
-			m = mark{beforeAll, endSlot, markerOf(id, born*marker(bit(flags&claimBorn != 0)))}
+			m = footprint{beforeAll, endSlot, markerOf(id, born*marker(bit(flags&claimBorn != 0)))}
 		}
 		if flags&claimOpens != 0 {
 			m.from = from
@@ -115,11 +115,11 @@ func (d *Doc) decodeClaims(p part, l *leaf, echoes map[patchID][]marker) {
 		if flags&claimCloses != 0 {
 			m.to = to
 		}
-		marks[id] = m
+		footprints[id] = m
 		// What is left without the sides of its neighbours is what it deleted.
 		from, to = from+slot(bit(from.part() == rightSide))*(slotsPerChar-rightSide), to-slot(bit(to.part() == leftSide))
 		if flags&claimIsLong == 0 && from <= to {
-			all = append(all, mark{from, to, m.marker | exact})
+			all = append(all, footprint{from, to, m.marker | exact})
 		}
 	}
 	counts, patches := p[colClaimCounts], p[colClaimPatches:colClaimSlots]
@@ -130,7 +130,7 @@ func (d *Doc) decodeClaims(p part, l *leaf, echoes map[patchID][]marker) {
 		if flags&claimFollows != 0 && i > 0 {
 			from = readSlot(p[colClaimGaps], to, lastSlot)
 		} else {
-			id, from = d.readMarkedPatch(patches, id), startSlot+slot(p[colClaimSlots:colClaimGaps].gather(uint64(lastSlot-startSlot)+1))
+			id, from = d.readFootprintPatch(patches, id), startSlot+slot(p[colClaimSlots:colClaimGaps].gather(uint64(lastSlot-startSlot)+1))
 		}
 		to = readSlot(p[colClaimLengths], from, lastSlot)
 		add(id, flags, from, to)
@@ -138,11 +138,11 @@ func (d *Doc) decodeClaims(p part, l *leaf, echoes map[patchID][]marker) {
 	for range readCount() { // piles, of claims to one slot
 		id, from = d.patches.first(), readSlot(counts, startSlot, lastSlot)
 		for range readCount() + 1 {
-			id = d.readMarkedPatch(patches, id)
+			id = d.readFootprintPatch(patches, id)
 			add(id, p[colClaimFlags].Byte(), from, from)
 		}
 	}
-	for _, m := range marks {
+	for _, m := range footprints {
 		if m.from > m.to {
 			p.fail()
 		} else if !m.onlyPasses() {
@@ -154,11 +154,11 @@ func (d *Doc) decodeClaims(p part, l *leaf, echoes map[patchID][]marker) {
 	}
 	for _, m := range all {
 		for _, copy := range echoes[m.patch()] {
-			all = append(all, mark{m.from, m.to, copy | m.marker&exact})
+			all = append(all, footprint{m.from, m.to, copy | m.marker&exact})
 		}
 	}
 	slices.SortStableFunc(all, byPatch)
-	l.marks.spread = shrinkToFit(all)
-	d.pileUp(&l.marks)
+	l.footprints.spread = shrinkToFit(all)
+	d.pileUp(&l.footprints)
 	l.readBrackets(p[colOldBrackets], p[colOldRivals])
 }

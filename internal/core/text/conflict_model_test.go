@@ -143,7 +143,7 @@ func (m *model) applyPatches(e *Edit, me stamp, base []*item) (overlap bool) {
 	}
 	for index, rest := 0, e.Patches; len(rest) > 0 && !isCopy; {
 		p := &modelPatch{edit: e, index: index, copies: []stamp{me}, stamps: []uint64{e.Seen.Sum()}, closed: closed}
-		p.Patch, rest = e.firstMarked(rest)
+		p.Patch, rest = e.firstWithFootprint(rest)
 		if p.Delete == 0 && p.Insert == "" {
 			continue
 		}

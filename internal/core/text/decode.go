@@ -66,7 +66,7 @@ func decode(in io.Reader, limits *limits) (*Doc, error) {
 		return nil, wire.ErrMalformed
 	}
 	d.buildTree(leaves)
-	d.markBlocks()
+	d.placeBlockFootprints()
 	d.sweep.next = d.carry(address{0, int(swept)})
 	d.weigh()
 	return d, nil

@@ -70,7 +70,7 @@ func (d *Doc) rebuildTree() {
 		next.leaf += n
 	}
 	d.buildTree(slices.Concat(pieces...))
-	d.markBlocks()
+	d.placeBlockFootprints()
 	d.part = layout{} // It points into an old block, and would keep its overfull leaves alive.
 	d.history.revision, d.sweep.next = revision+1, d.carry(next)
 }

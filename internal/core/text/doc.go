@@ -9,8 +9,8 @@
 // and keeps only the text and the author of what it inserted. A document that is
 // mostly history keeps its older versions in encoded form until they are needed (cold.go).
 //
-// Some things are tied to a leaf's characters, and outlast them (anchor.go): pins (pin.go), the marks by which
-// a patch finds its rivals (mark.go), and the brackets that keep their conflicts once they have settled (bracket.go).
+// Some things are tied to a leaf's characters, and outlast them (anchor.go): pins (pin.go), the footprints by which
+// a patch finds its rivals (footprint.go), and the brackets that keep their conflicts once they have settled (bracket.go).
 // Where a conflict is open, a leaf also keeps who wrote and deleted what (scene.go), from which its wordings are read (wording.go).
 //
 // Characters have looks, and the document has registers (values.go). A leaf keeps looks as runs (run_list.go, leaf_looks.go).
@@ -50,9 +50,9 @@ type Doc struct {
 	blocks        []*block
 	history       history                 // of the blocks
 	whole, part   layout                  // the last ones computed: of that history, and of a block's
-	marks         markList                // of the blocks
+	footprints    footprintList           // of the blocks
 	seenBy        [mesh.Sites]mesh.Vector // what each site had seen when it logged its last patch. Images leave it out.
-	marking       marking                 // its buffers are reused by each merge
+	placing       placing                 // its buffers are reused by each merge
 	inParallel    bool                    // while edits are merged in parallel: no block may split
 	sweep         sweep
 	tidiedAt      uint64 // edits, at the last Tidy

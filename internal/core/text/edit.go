@@ -48,7 +48,7 @@ type Edit struct {
 	Before string
 	// OfFormat11 marks an edit of format 11 or earlier, for the same reason as OfFormat8. It is in no conflict with its own author's.
 	OfFormat11 bool
-	// OfFormat8 marks an edit of format 8, when patches could not cover each other (mark_format11.go),
+	// OfFormat8 marks an edit of format 8, when patches could not cover each other (footprint_format11.go),
 	// and less was quoted. Some sites have it in an image already, so the others must find the same conflicts for it as those did.
 	OfFormat8 bool
 	// Converted marks an edit of version 0.1, which kept neither conflicts nor history. Some sites have it

@@ -10,7 +10,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
-// A patch finds its rivals by their marks, which go once they have settled. One that waits for longer, as a suggestion's does, leaves a lookout:
+// A patch finds its rivals by their footprints, which go once they have settled. One that waits for longer, as a suggestion's does, leaves a lookout:
 // two pins at the ends of its span. Before a sweep drops anything, a survey tells each lookout which patches it has met (survey.go),
 // and the sweep keeps a relic of each of those: two pins that no version has, at the ends of its span. A relic goes once no lookout names it.
 
@@ -136,7 +136,7 @@ func (d *Doc) surveyAround(from, to int, wants func(PinID) bool) (*survey, []add
 	}
 }
 
-// sightings gives what a sweep that is under way has yet to tell the lookouts, though it may have dropped some of those patches' marks.
+// sightings gives what a sweep that is under way has yet to tell the lookouts, though it may have dropped some of those patches' footprints.
 // One that has been decoded in mid-sweep does not know before its next steps.
 func (s *sweep) sightings() (met map[PinID][]ConflictID, isKnown bool) {
 	if s.purge != nil && s.purge.rounds.survey == nil {
@@ -147,16 +147,16 @@ func (s *sweep) sightings() (met map[PinID][]ConflictID, isKnown bool) {
 
 // patchesLeaving lists those whose spans reach into a leaf, and beyond it.
 func (d *Doc) patchesLeaving(a address) (patches []*sighted) {
-	add := func(l *markList, accepts func(mark) bool) {
+	add := func(l *footprintList, accepts func(footprint) bool) {
 		for m := range l.of(d.patches.first(), d.patches.end(), accepts) {
 			if !m.is(echo | exact) {
-				patches = append(patches, &sighted{interval: interval{-1, math.MaxInt64}, id: d.idOf(m.patch()), patch: m.patch(), hasMark: true})
+				patches = append(patches, &sighted{interval: interval{-1, math.MaxInt64}, id: d.idOf(m.patch()), patch: m.patch(), hasFootprint: true})
 			}
 		}
 	}
-	add(&d.leafAt(a).marks, func(m mark) bool { return m.from == beforeAll || m.to == endSlot })
-	add(&d.blocks[a.block].marks, around(a.leaf, a.leaf).accepts)
-	add(&d.marks, around(a.block, a.block).accepts)
+	add(&d.leafAt(a).footprints, func(m footprint) bool { return m.from == beforeAll || m.to == endSlot })
+	add(&d.blocks[a.block].footprints, around(a.leaf, a.leaf).accepts)
+	add(&d.footprints, around(a.block, a.block).accepts)
 	return patches
 }
 
@@ -206,7 +206,7 @@ func (r *rounds) visit(w *watch, target *versionSet) (work int) {
 	}
 	met, _ := r.survey.met(w)
 	for _, p := range met {
-		if !r.relics[p.id] && p.hasMark && target.has(r.patches.record(p.patch).dot) {
+		if !r.relics[p.id] && p.hasFootprint && target.has(r.patches.record(p.patch).dot) {
 			set := rivalSet{latest: []rival{r.rivalOf(p)}}
 			r.fresh[p.patch] = set.pack(new(wire.Writer))
 			work += workPerPage
@@ -216,12 +216,12 @@ func (r *rounds) visit(w *watch, target *versionSet) (work int) {
 	return work + 1 + len(*w.near)/4 + workPerRival*len(met)
 }
 
-// keepRelics comes just before a leaf's settled marks are dropped. It returns the work done.
+// keepRelics comes just before a leaf's settled footprints are dropped. It returns the work done.
 func (p *purge) keepRelics(a address) (work int) {
 	l, r := p.leafAt(a), &p.rounds
 	var added []storedPin
 	if len(r.fresh) > 0 {
-		for c := range l.marks.endsOf(p.patches.first(), p.folder.end) {
+		for c := range l.footprints.endsOf(p.patches.first(), p.folder.end) {
 			data, isWanted := r.fresh[c.patch()]
 			if !isWanted || !p.hasAll(p.patches.copiesOf(c.patch())) {
 				continue

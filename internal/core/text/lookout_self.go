@@ -8,14 +8,14 @@ import (
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
-// A patch by a lookout's own author is a rival only if both replace a same character (mark_self.go). The lookout's characters are those in its span
+// A patch by a lookout's own author is a rival only if both replace a same character (footprint_self.go). The lookout's characters are those in its span
 // that its base has. But a settled character no longer says which versions have it, so each survey notes the others before they settle.
 
 // Replacements says of each of an edit's patches whether it replaces characters, alone or with those that it touches.
 func Replacements(patches []Patch) (replacing []bool) {
 	for rest := patches; len(rest) > 0; {
 		var joined Patch
-		joined, rest = new(Edit).firstMarked(rest)
+		joined, rest = new(Edit).firstWithFootprint(rest)
 		for _, p := range patches[len(replacing) : len(patches)-len(rest)] {
 			replacing = append(replacing, p.Delete > 0 && joined.Insert != "")
 		}
@@ -134,7 +134,7 @@ func (s *survey) strangersAt(target *versionSet, w *watch) (found strangers, wor
 	return found, work
 }
 
-// replacesSame reports whether a patch and a lookout both replace some character. The patch must have a mark.
+// replacesSame reports whether a patch and a lookout both replace some character. The patch must have a footprint.
 func (s *survey) replacesSame(p *sighted, w *watch) bool {
 	if !w.Replaces || !s.patches.record(p.patch).has(replaces) {
 		return false
@@ -163,7 +163,7 @@ func (s *survey) deletionsOf(w *watch) map[dot][]interval {
 		for _, d := range l.dots.deletions(run.segment, run.body) {
 			add(d, run.from, run.to)
 		}
-		for m := range l.marks.of(s.patches.first(), s.patches.end(), func(m mark) bool { return m.is(exact) }) {
+		for m := range l.footprints.of(s.patches.first(), s.patches.end(), func(m footprint) bool { return m.is(exact) }) {
 			add(s.patches.record(m.patch()).dot, max(run.from, firstCharAfter(m.from)), min(run.to, firstCharAfter(m.to)))
 		}
 	}

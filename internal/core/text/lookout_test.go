@@ -38,7 +38,7 @@ func (p waitingPatch) byMerge(d *Doc, named map[string]*Edit) (from, to int, ids
 	m := merge{Doc: d, edit: p.edit, dot: never, base: versionSetOf(p.edit.Base), seen: versionSetOf(p.edit.Base)}
 	s := search{Doc: d, base: m.base, seen: m.seen, seenByAll: versionSetOf(mesh.Vector{}), author: codeOfAuthor(p.edit), oldest: d.patches.first(), earlier: noDots}
 	s.login = LoginOf(p.edit.Author.Name)
-	var x marking
+	var x placing
 	m.findSpan(&x, new(m.newCharWalk()), Patch{At: p.from, Delete: p.to - p.from}, p.replaces)
 	for _, r := range x.replaced {
 		s.meetOwn(r, never)
@@ -67,7 +67,7 @@ func (p waitingPatch) byMerge(d *Doc, named map[string]*Edit) (from, to int, ids
 	rivals = slices.Compact(rivals)
 	from, to = offsetOf(start), offsetOf(end)
 	for a := (address{}); a.block < len(d.blocks); a = d.following(a) {
-		for c := range d.leafAt(a).marks.ends {
+		for c := range d.leafAt(a).footprints.ends {
 			if c.opens() && slices.Contains(rivals, c.patch()) {
 				from = min(from, offsetOf(position{a, c.from}))
 			}

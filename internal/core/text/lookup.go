@@ -104,8 +104,8 @@ func (s *lookup) findReplays() {
 		prefetch(totals)
 	}
 	prefetch(s.block.leaves)
-	marks := s.block.marks.spread
-	prefetch(marks[max(0, len(marks)-64):]) // A search begins with the newest.
+	footprints := s.block.footprints.spread
+	prefetch(footprints[max(0, len(footprints)-64):]) // A search begins with the newest.
 	if pages := s.block.history.logs[s.edit.Site].pages; len(pages) > 0 {
 		events := pages[len(pages)-1].events
 		prefetch(events[len(events):min(len(events)+1, cap(events))]) // where the edit will be logged

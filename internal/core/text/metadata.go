@@ -22,7 +22,7 @@ type record struct {
 }
 
 const (
-	wasCopied   = 2 // Images before format 3 may have the other flag set, for a mark that is no longer kept.
+	wasCopied   = 2 // Images before format 3 may have the other flag set, for a footprint that is no longer kept.
 	recordFlags = 2
 )
 

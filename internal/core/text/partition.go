@@ -11,7 +11,7 @@ const partitions = 8
 // partition merges some of a batch's edits, in order, while other partitions merge the rest.
 //
 // Edits whose blocks overlap share a partition, so a partition has its blocks to itself. What all have in
-// common (the root, the metadata, the authors, the marks) is only read meanwhile: a partition notes its changes to
+// common (the root, the metadata, the authors, the footprints) is only read meanwhile: a partition notes its changes to
 // them, and these partial merges are then completed in the batch's order. The result is that of Apply.
 type partition struct {
 	lookups []*lookup
@@ -152,7 +152,7 @@ func (l *partition) mergePartly(s *lookup) {
 	if partial.done {
 		m.applyValues()
 	}
-	s.whole, d.whole, s.part, d.part = d.whole, s.whole, d.part, s.part // for its marks
+	s.whole, d.whole, s.part, d.part = d.whole, s.whole, d.part, s.part // for its footprints
 	if partial.added > 0 {
 		partial.author = d.authors.recent[s.edit.Author]
 	}
@@ -179,7 +179,7 @@ func (d *Doc) complete(s *lookup) Change {
 		m.applyValues()
 	}
 	if !d.limits.ignoresConflicts {
-		m.markPatches()
+		m.placeFootprints()
 	}
 	return m.change
 }

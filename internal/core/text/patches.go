@@ -16,7 +16,7 @@ func (p patchID) plus(n int) patchID    { return (p + patchID(n)) & patchIDMask 
 func (p patchID) compare(q patchID) int { return int(int32((p-q)<<markerFlags) >> markerFlags) }
 func (p patchID) before(q patchID) bool { return p.compare(q) < 0 }
 
-// patchTable holds what is true of each patch that has marks.
+// patchTable holds what is true of each patch that has footprints.
 type patchTable struct {
 	records  pagedArray[patchRecord]
 	crossed  pagedArray[crossedRivals]
@@ -36,15 +36,15 @@ const (
 	isOld    = 1 << iota // from before format 12
 	replaces             // it deletes, and writes new words in that place
 	hasNotes
-	isOldAndLong // a deletion that claims all its span: see mark_format11.go
+	isOldAndLong // a deletion that claims all its span: see footprint_format11.go
 	allTraits    = 1<<iota - 1
 )
 
 func (r patchRecord) has(trait uint64) bool { return r.who&trait != 0 }
 func (r patchRecord) author() authorCode    { return authorCode(r.who &^ allTraits) }
 
-// firstMarked is firstPatch as conflicts see it. One that only deletes is joined to those that it touches, since they are one replacement.
-func (e *Edit) firstMarked(patches []Patch) (first Patch, rest []Patch) {
+// firstWithFootprint is firstPatch as conflicts see it. One that only deletes is joined to those that it touches, since they are one replacement.
+func (e *Edit) firstWithFootprint(patches []Patch) (first Patch, rest []Patch) {
 	first, rest = firstPatch(patches)
 	for len(rest) > 0 && rest[0].At == first.At+first.Delete && !e.IsBeforeFormat12() {
 		next, after := firstPatch(rest)

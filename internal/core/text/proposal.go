@@ -108,12 +108,12 @@ func (m *merge) cutAfterDeleted(p ProposedPatch) (cursor, insertion) {
 	return m.cutAfter(m.locate(&base, p.At-p.Before-1))
 }
 
-// markProposal is markPatches for an edit that has a Proposal.
-func (m *merge) markProposal() {
+// placeProposalFootprints is placeFootprints for an edit that has a Proposal.
+func (m *merge) placeProposalFootprints() {
 	proposal := m.edit.Proposal
 	proposed := merge{Doc: m.Doc, edit: m.edit.asProposed(), dot: m.dot, base: versionSetOf(proposal.Base), seen: m.seen, change: m.change, original: m.original}
 	first := m.patches.end()
-	proposed.markPatches()
+	proposed.placeFootprints()
 	m.change.Overlap = proposed.change.Overlap
 	if first != m.patches.end() && m.patches.copiesOf(first)[0] == m.dot && len(proposal.Meetings) > 0 {
 		proposed.bracketMeetings()
@@ -121,13 +121,13 @@ func (m *merge) markProposal() {
 	}
 }
 
-// markProposedPatch is markPatch for the Proposal's patches [first, end), which count as one.
-func (m *merge) markProposedPatch(x *marking, s *search, id, original patchID, first, end int) {
+// placeProposedFootprints is placePatchFootprints for the Proposal's patches [first, end), which count as one.
+func (m *merge) placeProposedFootprints(x *placing, s *search, id, original patchID, first, end int) {
 	patches := m.edit.Proposal.Patches[first:end]
 	last := patches[len(patches)-1]
 	from, to := patches[0].At-patches[0].Before, last.At+m.edit.Patches[end-1].Delete+last.After
 	x.from, x.to = m.spanOf(from, to)
-	m.markPatch(x, s, id, original)
+	m.placePatchFootprints(x, s, id, original)
 	if slices.ContainsFunc(m.edit.Proposal.Meetings, func(met Meeting) bool { return met.From <= to && from <= met.To }) {
 		m.patches.noteRival(id, m.dot, nil, &m.generations)
 	}

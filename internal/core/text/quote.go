@@ -10,7 +10,7 @@ import (
 const (
 	MaxQuotedDeletion = 4 << 20 // bytes
 	cutQuote          = 64 << 10
-	cutMark           = "…"
+	cutFootprint      = "…"
 )
 
 func (e *Edit) maxQuotedDeletion() int {
@@ -46,7 +46,7 @@ func cutTo(bytes int, words string) string {
 	for !utf8.RuneStart(words[bytes]) {
 		bytes--
 	}
-	return words[:bytes] + cutMark
+	return words[:bytes] + cutFootprint
 }
 
 // maxListedDeletions bounds the bytes of a conflict's original, and those of what its rivals deleted, all together.
@@ -70,4 +70,6 @@ func (a *allowance) take(pieces []string) []string {
 }
 
 // mayBeCut is true of every quote that was cut, even after it has been joined with others.
-func mayBeCut(quote string) bool { return len(quote) >= cutQuote && strings.Contains(quote, cutMark) }
+func mayBeCut(quote string) bool {
+	return len(quote) >= cutQuote && strings.Contains(quote, cutFootprint)
+}

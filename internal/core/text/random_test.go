@@ -422,7 +422,7 @@ func checkAtRest(t testing.TB, d *Doc, passages []Passage) {
 		}
 	}
 	for l := range d.Freeze().leaves() {
-		left += bit(l.pins.hasRemoved) + bit(!l.marks.isEmpty())
+		left += bit(l.pins.hasRemoved) + bit(!l.footprints.isEmpty())
 		for _, b := range l.brackets {
 			left += bit(b.when != nil)
 		}

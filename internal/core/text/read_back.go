@@ -43,7 +43,7 @@ func rollingHash(words string) (hash, before uint32) {
 
 // cutSeal knows a sealed quote by its length, which no other insert's has.
 func cutSeal(quote string) (short, seal string) {
-	if len(quote) <= cutQuote+len(cutMark) {
+	if len(quote) <= cutQuote+len(cutFootprint) {
 		return quote, ""
 	}
 	return quote[:len(quote)-sealBytes], quote[len(quote)-sealBytes:]

@@ -47,7 +47,7 @@ type trace struct {
 	slot  slot
 	depth int8       // 1 where a span opens, -1 where it closes, and 0 for characters
 	span  ConflictID // of its patch
-	// by inserted the characters, or made the span. An end without it is that of a mark, and is here only to keep its place among purged characters.
+	// by inserted the characters, or made the span. An end without it is that of a footprint, and is here only to keep its place among purged characters.
 	by     *actor
 	purged *purgedWords
 }
@@ -137,7 +137,7 @@ func (s *scene) appendTraces(traces []trace, from, to, distance slot) []trace {
 }
 
 // hasWordsAt reports whether purged characters are kept at a slot. Two leaves cannot be joined there:
-// nothing would say on which side of those the other leaf's marks end.
+// nothing would say on which side of those the other leaf's footprints end.
 func (s *scene) hasWordsAt(at slot) bool {
 	return slices.ContainsFunc(s.orEmpty().traces, func(t trace) bool { return t.slot == at && t.purged != nil })
 }

@@ -58,7 +58,7 @@ func (e *Edit) spansItsConflict() bool {
 	if len(e.Patches) == 0 || e.IsBeforeFormat12() {
 		return false
 	}
-	p, rest := e.firstMarked(e.Patches)
+	p, rest := e.firstWithFootprint(e.Patches)
 	return len(rest) == 0 && p.At <= e.Settles.From && e.Settles.To <= p.At+p.Delete
 }
 
@@ -110,7 +110,7 @@ func (r *conflictReader) closedBy(s *extent, id ConflictID) closedSpans {
 	return closedSpans{}
 }
 
-// recalledInWindow gives the spans that are recalled by settlements with marks, which have rivals or may yet get them.
+// recalledInWindow gives the spans that are recalled by settlements with footprints, which have rivals or may yet get them.
 func (p *purge) recalledInWindow() map[ConflictID]bool {
 	recalled := map[ConflictID]bool{}
 	for id, notes := range p.patches.notes {

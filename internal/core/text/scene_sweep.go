@@ -11,7 +11,7 @@ type stage struct {
 	open     spans               // at the end of the leaves that have been swept. Their rivals have settled, and some usable version has them in conflict.
 	tally    tally               // of what has been kept for the lasting ones among those
 	isMarked bool                // a bracket says that they are crowded
-	ends     []markEnd           // of the marks that are leaving this leaf
+	ends     []footprintEnd      // of the footprints that are leaving this leaf
 	recalled map[ConflictID]bool // by the settlements in the window, and in the leaves so far
 	room     stageRoom
 }
@@ -80,7 +80,7 @@ func (a *anchors) bracketOf(span ConflictID) *bracket {
 	return nil
 }
 
-// keepScene brings a leaf's scene up to date, after its marks have been folded and before it is purged. It returns the work done, in segments.
+// keepScene brings a leaf's scene up to date, after its footprints have been folded and before it is purged. It returns the work done, in segments.
 func (p *purge) keepScene(a address, wasFolded bool) (work int) {
 	l, s := p.leafAt(a), &p.folder.stage
 	defer func() { s.ends = s.ends[:0] }()
@@ -98,7 +98,7 @@ func (p *purge) keepScene(a address, wasFolded bool) (work int) {
 	}
 	p.findPurged(l)
 	isPurged := func(s slot) bool { return p.runs.after(s).isPurged() }
-	for c := range l.marks.ends {
+	for c := range l.footprints.ends {
 		losesPlace := c.opens() && isPurged(c.from) || c.closes() && isPurged(c.to)
 		if losesPlace || c.patch().before(p.folder.end) && p.waitsForCopy(c.patch()) {
 			s.ends = p.appendEndsOf(s.ends, c)
@@ -110,12 +110,12 @@ func (p *purge) keepScene(a address, wasFolded bool) (work int) {
 }
 
 func (p *purge) hasSpanToKeep(l *leaf) bool {
-	for m := range l.marks.endsOf(p.patches.first(), p.folder.end) {
+	for m := range l.footprints.endsOf(p.patches.first(), p.folder.end) {
 		if m.opens() && p.waitsForCopy(m.patch()) {
 			return true
 		}
 	}
-	isRecalled := func(e markEnd) bool { return p.folder.stage.recalled[e.span] }
+	isRecalled := func(e footprintEnd) bool { return p.folder.stage.recalled[e.span] }
 	return slices.ContainsFunc(l.brackets, func(b bracket) bool { return b.span != 0 }) || slices.ContainsFunc(p.folder.stage.ends, isRecalled)
 }
 
@@ -131,7 +131,7 @@ func (p *purge) findPurged(l *leaf) {
 	}
 }
 
-// waitsForCopy is true of a rival that has settled, but keeps its marks until its other copies have too.
+// waitsForCopy is true of a rival that has settled, but keeps its footprints until its other copies have too.
 func (p *purge) waitsForCopy(id patchID) bool {
 	notes, hasNotes := p.patches.notes[id]
 	if !hasNotes {
@@ -186,7 +186,7 @@ func (p *purge) writeScene(l *leaf) *scene {
 	return newScene(slices.Clone(inserters).packed(), slices.Clone(withoutNeedlessEnds(traces, p.runs)))
 }
 
-// withoutNeedlessEnds drops the ends of marks whose slots will say all about their places, once some runs have been purged.
+// withoutNeedlessEnds drops the ends of footprints whose slots will say all about their places, once some runs have been purged.
 func withoutNeedlessEnds(traces []trace, purged purgedRuns) []trace {
 	kept := traces[:0]
 	for rest := traces; len(rest) > 0; {
@@ -207,19 +207,19 @@ func withoutNeedlessEnds(traces []trace, purged purgedRuns) []trace {
 
 // leafEnds says, by their spans, what a leaf has of the ends that are among its traces.
 type leafEnds struct {
-	marks    map[ConflictID]patchID
-	brackets map[ConflictID]int
+	footprints map[ConflictID]patchID
+	brackets   map[ConflictID]int
 }
 
 func (s *stage) endsIn(l *leaf) leafEnds {
-	if s.room.ends.marks == nil {
+	if s.room.ends.footprints == nil {
 		s.room.ends = leafEnds{map[ConflictID]patchID{}, map[ConflictID]int{}}
 	}
 	ends := s.room.ends
-	clear(ends.marks)
+	clear(ends.footprints)
 	clear(ends.brackets)
 	for _, e := range s.ends {
-		ends.marks[e.span] = e.patch
+		ends.footprints[e.span] = e.patch
 	}
 	for i, b := range l.brackets {
 		if b.span != 0 {
@@ -232,22 +232,22 @@ func (s *stage) endsIn(l *leaf) leafEnds {
 // appendEnd opens or closes a span, if it is one that must be kept.
 func (p *purge) appendEnd(traces []trace, l *leaf, ends leafEnds, t trace) []trace {
 	s := &p.folder.stage
-	patch, isMarked := ends.marks[t.span]
+	patch, hasFootprint := ends.footprints[t.span]
 	i, hasBracket := ends.brackets[t.span]
 	switch {
 	case t.depth < 0:
 		t.by = s.close(t.span)
 	case hasBracket && s.isAmidCrowd(l.brackets[i].when, p.limits.scene):
 		t.by, l.brackets[i].span = nil, 0
-	case hasBracket && (t.by != nil || isMarked):
+	case hasBracket && (t.by != nil || hasFootprint):
 		if t.by == nil {
 			t.by = s.cast.ofPatch(patch)
 		}
 		s.open = append(s.open, span{id: t.span, by: t.by, lasts: l.brackets[i].when == nil, when: l.brackets[i].when})
-	case isMarked && p.waitsForCopy(patch):
+	case hasFootprint && p.waitsForCopy(patch):
 		t.by = s.cast.ofPatch(patch)
 		s.open = append(s.open, span{id: t.span, by: t.by})
-	case s.recalled[t.span] && (t.by != nil || isMarked && p.hasAll(p.patches.copiesOf(patch))):
+	case s.recalled[t.span] && (t.by != nil || hasFootprint && p.hasAll(p.patches.copiesOf(patch))):
 		if t.by == nil {
 			t.by = s.cast.ofPatch(patch)
 		}
@@ -255,7 +255,7 @@ func (p *purge) appendEnd(traces []trace, l *leaf, ends leafEnds, t trace) []tra
 	default:
 		t.by = nil
 	}
-	if t.by == nil && !isMarked {
+	if t.by == nil && !hasFootprint {
 		return traces
 	}
 	return append(traces, t)

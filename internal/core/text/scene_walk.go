@@ -18,18 +18,18 @@ type strand struct {
 	length  int
 }
 
-// markEnd is an end of a mark, as a trace that has no actor yet.
-type markEnd struct {
+// footprintEnd is an end of a footprint, as a trace that has no actor yet.
+type footprintEnd struct {
 	trace
 	patch patchID
 }
 
-func (r *metadata) appendEndsOf(ends []markEnd, c mark) []markEnd {
+func (r *metadata) appendEndsOf(ends []footprintEnd, c footprint) []footprintEnd {
 	if c.opens() {
-		ends = append(ends, markEnd{trace{slot: c.from, depth: 1, span: r.idOf(c.patch())}, c.patch()})
+		ends = append(ends, footprintEnd{trace{slot: c.from, depth: 1, span: r.idOf(c.patch())}, c.patch()})
 	}
 	if c.closes() {
-		ends = append(ends, markEnd{trace{slot: c.to, depth: -1, span: r.idOf(c.patch())}, c.patch()})
+		ends = append(ends, footprintEnd{trace{slot: c.to, depth: -1, span: r.idOf(c.patch())}, c.patch()})
 	}
 	return ends
 }
@@ -45,7 +45,7 @@ type endName struct {
 	depth int8
 }
 
-func (l *traceList) of(s *scene, ends []markEnd) []trace {
+func (l *traceList) of(s *scene, ends []footprintEnd) []trace {
 	kept := s.orEmpty().traces
 	if len(ends) == 0 {
 		return kept

@@ -46,17 +46,17 @@ type watch struct {
 	deleted         map[dot][]interval // see deletionsOf; nil until it is needed
 }
 
-// sighted is a patch where it lies. In mid-sweep, its first end may be a relic's and its last a mark's.
+// sighted is a patch where it lies. In mid-sweep, its first end may be a relic's and its last a footprint's.
 type sighted struct {
 	interval
-	id      ConflictID
-	patch   patchID
-	hasMark bool
-	relic   string
-	details *rival // once they have been read
+	id           ConflictID
+	patch        patchID
+	hasFootprint bool
+	relic        string
+	details      *rival // once they have been read
 }
 
-// spanEnd is a pin of a lookout or a relic, or else an end of a patch's mark.
+// spanEnd is a pin of a lookout or a relic, or else an end of a patch's footprint.
 type spanEnd struct {
 	storedPin
 	patch  patchID
@@ -79,10 +79,10 @@ func (s *survey) pass(l *leaf) (work int) {
 		}
 	}
 	s.passed = append(s.passed, l)
-	return 1 + len(l.marks.spread)/16 + workPerBracket*len(s.ends)
+	return 1 + len(l.footprints.spread)/16 + workPerBracket*len(s.ends)
 }
 
-// gatherEnds leaves out the marks that lie wholly in a leaf which no lookout reaches.
+// gatherEnds leaves out the footprints that lie wholly in a leaf which no lookout reaches.
 func (s *survey) gatherEnds(l *leaf) {
 	s.ends = s.ends[:0]
 	isWatched := len(s.openWatches) > 0
@@ -93,7 +93,7 @@ func (s *survey) gatherEnds(l *leaf) {
 			}
 		}
 	}
-	for c := range l.marks.ends {
+	for c := range l.footprints.ends {
 		if c.opens() && (isWatched || !c.closes()) {
 			s.ends = append(s.ends, spanEnd{storedPin{slot: c.from}, c.patch(), false})
 		}
@@ -126,9 +126,9 @@ func (s *survey) passLookout(e spanEnd, at point) {
 }
 
 func (s *survey) passPatch(e spanEnd, at point) {
-	isMark := e.pinValue == nil
+	isFootprint := e.pinValue == nil
 	var id ConflictID
-	if isMark {
+	if isFootprint {
 		id = s.idOf(e.patch)
 	} else {
 		id = e.relicOf()
@@ -136,7 +136,7 @@ func (s *survey) passPatch(e spanEnd, at point) {
 	p := s.openPatches[id]
 	if !e.closes {
 		p = &sighted{interval: interval{at, at}, id: id}
-		if s.openPatches[id] = p; !isMark {
+		if s.openPatches[id] = p; !isFootprint {
 			p.relic = e.data.Value()
 		}
 		if len(s.openWatches) > 0 {
@@ -148,17 +148,17 @@ func (s *survey) passPatch(e spanEnd, at point) {
 		}
 		delete(s.openPatches, id)
 	}
-	if p != nil && isMark {
-		p.patch, p.hasMark = e.patch, true
+	if p != nil && isFootprint {
+		p.patch, p.hasFootprint = e.patch, true
 	}
 }
 
 func (s *survey) newestFirst(a, b *sighted) int {
 	switch {
-	case a.hasMark && b.hasMark:
+	case a.hasFootprint && b.hasFootprint:
 		return b.patch.compare(a.patch)
-	case a.hasMark || b.hasMark:
-		return bit(b.hasMark) - bit(a.hasMark)
+	case a.hasFootprint || b.hasFootprint:
+		return bit(b.hasFootprint) - bit(a.hasFootprint)
 	}
 	return compareRivals(s.rivalOf(b), s.rivalOf(a))
 }
@@ -211,7 +211,7 @@ func (s *survey) lacksEnds(w *watch, untold []ConflictID, leaving []*sighted) bo
 func (s *survey) isRival(p *sighted, w *watch) bool {
 	if slices.Contains(w.met, p.id) {
 		return true
-	} else if !p.hasMark || p.to == w.from || w.to == p.from {
+	} else if !p.hasFootprint || p.to == w.from || w.to == p.from {
 		return false
 	}
 	base, isOfOwnEdit := versionSetOf(w.base), PinID(p.id).IsOfEdit(w.firstOfEdit)

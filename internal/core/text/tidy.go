@@ -61,7 +61,7 @@ func (d *Doc) sweepStep() (more bool) {
 		work += p.nextLeaf()
 		if s.next.block == len(d.blocks) {
 			p.trim(&d.history)
-			d.marks.dropBefore(p.folder.unsettled)
+			d.footprints.dropBefore(p.folder.unsettled)
 			d.forget(s.done)
 			d.patches.forgetBefore(p.folder.oldest, &d.generations)
 			*s = sweep{previous: s.done, done: s.target, target: s.target}
@@ -110,7 +110,7 @@ func (d *Doc) worthSweeping() bool {
 func (p *purge) nextLeaf() (work int) {
 	a := p.sweep.next
 	work = p.keepRelics(a)
-	folding, wasFolded := p.settleMarks(a)
+	folding, wasFolded := p.settleFootprints(a)
 	work += folding + p.keepScene(a, wasFolded)
 	if l := p.leafAt(a); l.touched != noLatest {
 		work += len(l.segments) + len(l.data)/64
@@ -136,7 +136,7 @@ func (p *purge) nextLeaf() (work int) {
 	if p.sweep.next.block > a.block {
 		b := p.blocks[a.block]
 		p.trim(&b.history)
-		b.marks.dropBefore(p.folder.unsettled)
+		b.footprints.dropBefore(p.folder.unsettled)
 		b.summarize()
 		if p.joinBlocks(a.block) {
 			p.sweep.next.block--

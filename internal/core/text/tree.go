@@ -17,8 +17,8 @@ type limits struct {
 	shortBlocks   int // in a document that is too short for prefetching to pay
 	parallelEdits int // in a batch that is worth waking other cores for
 
-	longOldDeletion  int // in code points: see mark_format11.go
-	pileFrom         int // marks in a list
+	longOldDeletion  int // in code points: see footprint_format11.go
+	pileFrom         int // footprints in a list
 	excerptPageBytes int
 	scene            sceneLimits
 
@@ -50,12 +50,12 @@ func (s *limits) overfull(l *leaf) bool {
 // block is a run of leaves with their history. The tree has only these two levels,
 // so the largest thing that ever splits is one block.
 type block struct {
-	leaves   []*leaf
-	owner    generation // of the slice
-	history  history
-	minDots  minDots
-	marks    markList // of the leaves
-	openings openings
+	leaves     []*leaf
+	owner      generation // of the slice
+	history    history
+	minDots    minDots
+	footprints footprintList // of the leaves
+	openings   openings
 }
 
 func (d *Doc) newBlock(leaves []*leaf, t *changeSet) *block {
@@ -110,7 +110,7 @@ func (d *Doc) splitLeaf(a address, p paste) {
 	pieces := slices.Concat(d.divide(l, place{}, p.at), p.leaves, d.divide(l, p.at, place{len(l.segments), len(l.data)}))
 	d.shareAnchors(&l.anchors, pieces)
 	b.leaves = slices.Replace(b.leaves, a.leaf, a.leaf+1, pieces...)
-	b.marks.makeRoom(slotOf(a.leaf, rightSide), slotOf(len(pieces)-1, 0))
+	b.footprints.makeRoom(slotOf(a.leaf, rightSide), slotOf(len(pieces)-1, 0))
 	if a.block == d.sweep.next.block && a.leaf < d.sweep.next.leaf {
 		d.sweep.next.leaf += len(pieces) - 1
 	}
@@ -162,15 +162,15 @@ func (d *Doc) splitBlock(rank int, changesOf func(from, to int) *changeSet) {
 		from, to := i*len(leaves)/count, (i+1)*len(leaves)/count
 		t := changesOf(from, to)
 		blocks[i] = d.newBlock(leaves[from:to], t)
-		blocks[i].marks, blocks[i].openings = old.marks.share(slotOf(from, 0), slotOf(to, 0)), old.openings
-		d.pileUp(&blocks[i].marks)
+		blocks[i].footprints, blocks[i].openings = old.footprints.share(slotOf(from, 0), slotOf(to, 0)), old.openings
+		d.pileUp(&blocks[i].footprints)
 		if i > 0 {
 			d.history.split(rank, t, len(d.blocks) > 3*d.limits.blockLeaves)
 		}
 		changeSets.Put(t)
 	}
 	d.blocks = slices.Replace(d.blocks, rank, rank+1, blocks...)
-	d.marks.makeRoom(slotOf(rank, rightSide), slotOf(count-1, 0))
+	d.footprints.makeRoom(slotOf(rank, rightSide), slotOf(count-1, 0))
 	d.part.of = nil // It may point into the old block, and would keep its leaves alive.
 
 	if next := &d.sweep.next; next.block > rank {
@@ -198,12 +198,12 @@ func (d *Doc) joinLeaves(a address) bool {
 	if d.limits.fill(len(l.segments)+len(r.segments), len(l.data)+len(r.data), len(l.dots)+len(r.dots)-fixedRefs) > 70 {
 		return false
 	}
-	if l.scene.hasWordsAt(slotOf(l.stored, purgedBefore)) || r.scene.hasWordsAt(slotOf(0, purgedBefore)) || !l.marks.canJoin(&r.marks) {
+	if l.scene.hasWordsAt(slotOf(l.stored, purgedBefore)) || r.scene.hasWordsAt(slotOf(0, purgedBefore)) || !l.footprints.canJoin(&r.footprints) {
 		return false
 	}
 	b := d.ownBlock(a.block)
 	b.history.join(a.leaf, d.version)
-	b.marks.makeRoom(slotOf(a.leaf, 0), -slotsPerChar)
+	b.footprints.makeRoom(slotOf(a.leaf, 0), -slotsPerChar)
 
 	out := packer{cloneWithRoom(l.segments, len(r.segments)), cloneWithRoom(l.data, len(r.data)), slices.Clone(l.dots), d.limits.segmentBytes}
 	out.addAll(r.share(&out.dots))
@@ -219,15 +219,15 @@ func (d *Doc) joinBlocks(rank int) bool {
 		return false
 	}
 	left, right := d.blocks[rank-1], d.blocks[rank]
-	if !left.marks.canJoin(&right.marks) {
+	if !left.footprints.canJoin(&right.footprints) {
 		return false
 	}
 	d.history.join(rank, d.version)
-	d.marks.makeRoom(slotOf(rank, 0), -slotsPerChar)
+	d.footprints.makeRoom(slotOf(rank, 0), -slotsPerChar)
 	leaves := slices.Concat(left.leaves, right.leaves)
 	t := d.changesOfLeaves(leaves...)
 	joined := d.newBlock(leaves, t)
-	joined.marks, joined.openings = left.marks.joined(&right.marks, slotOf(len(left.leaves), 0)), unknownOpenings(d.patches.end())
+	joined.footprints, joined.openings = left.footprints.joined(&right.footprints, slotOf(len(left.leaves), 0)), unknownOpenings(d.patches.end())
 	d.blocks = slices.Replace(d.blocks, rank-1, rank+1, joined)
 	changeSets.Put(t)
 	return true

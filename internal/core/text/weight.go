@@ -25,11 +25,11 @@ type weight struct {
 
 // Rough growth in bytes, apart from the text itself.
 const (
-	bytesPerEdit   = 16
-	bytesPerPatch  = 64
-	bytesPerMark   = 12
-	bytesPerEvent  = 12 // in the histories of a block and of the root
-	bytesPerAuthor = 96
+	bytesPerEdit      = 16
+	bytesPerPatch     = 64
+	bytesPerFootprint = 12
+	bytesPerEvent     = 12 // in the histories of a block and of the root
+	bytesPerAuthor    = 96
 
 	bytesPerPin      = 16
 	bytesPerPinValue = 160 // with the entry that interns its data
@@ -93,7 +93,7 @@ func (d *Doc) weighIfGrown() {
 
 // weigh visits every leaf and page, but reads no segment or event.
 func (d *Doc) weigh() {
-	n := int(unsafe.Sizeof(*d)) + capacity(d.blocks) + d.history.weight() + d.metadata.weight() + d.authors.weight() + d.marks.weight()
+	n := int(unsafe.Sizeof(*d)) + capacity(d.blocks) + d.history.weight() + d.metadata.weight() + d.authors.weight() + d.footprints.weight()
 	if d.lengths != nil {
 		n += int(unsafe.Sizeof(*d.lengths))
 	}
@@ -102,7 +102,7 @@ func (d *Doc) weigh() {
 	d.weight.summaries, d.pinKinds = 0, 0
 	d.weight.summarized.Store(0)
 	for _, b := range d.blocks {
-		n += int(unsafe.Sizeof(*b)) + capacity(b.leaves) + b.history.weight() + b.marks.weight()
+		n += int(unsafe.Sizeof(*b)) + capacity(b.leaves) + b.history.weight() + b.footprints.weight()
 		for _, l := range b.leaves {
 			n += int(unsafe.Sizeof(*l)) + l.anchors.weight()
 			d.pinKinds |= l.pins.kinds

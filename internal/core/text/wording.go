@@ -84,8 +84,8 @@ func (r *conflictReader) scriptOf(s *extent) (lines script, all []rival, ok bool
 	var list traceList
 	recalled := recalledAmong(all, func(id ConflictID) closedSpans { return r.closedBy(s, id) })
 	for l := range r.around(&r.at, s.from, s.to) {
-		var ends []markEnd
-		for c := range l.marks.ends {
+		var ends []footprintEnd
+		for c := range l.footprints.ends {
 			id := r.idOf(c.patch())
 			if isRival[id] || recalled[id] {
 				ends, marked[id] = r.appendEndsOf(ends, c), cast.ofPatch(c.patch())

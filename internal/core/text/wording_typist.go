@@ -10,9 +10,9 @@ import (
 // and there may be none that has those and lacks the other's. So the bases cannot say that these edits are one side,
 // and their IDs do.
 
-// typistMark comes before the part of an ID that names a typist, as in "ada/~typist/7f3k/9d2x:12". A page that takes
+// typistPrefix comes before the part of an ID that names a typist, as in "ada/~typist/7f3k/9d2x:12". A page that takes
 // up the draft of an earlier one changes only the last part. The tilde keeps other programs from using it by chance.
-const typistMark = "/~typist/"
+const typistPrefix = "/~typist/"
 
 // typists has an entry for each rival of a conflict, which is empty unless it is a typist's.
 type typists map[ConflictID]string
@@ -20,7 +20,7 @@ type typists map[ConflictID]string
 func typistsOf(rivals []rival) typists {
 	names := typists{}
 	for _, r := range rivals {
-		_, rest, _ := strings.Cut(r.excerpt().editID, typistMark)
+		_, rest, _ := strings.Cut(r.excerpt().editID, typistPrefix)
 		names[r.edit()], _, _ = strings.Cut(rest, "/")
 	}
 	return names

@@ -60,7 +60,7 @@ func (e *Endpoint) ReceiveEarly(m *pb.ManifestReply) {
 // MayGiveUp says whether an override lets this replica give up the texts that it cannot find.
 func (e *Endpoint) MayGiveUp(may bool) { e.refiller.mayGiveUp = may }
 
-// Advance sends whatever requests are due. Call it in every turn.
+// Advance sends whatever requests are due. Call it in every cycle.
 func (e *Endpoint) Advance() {
 	e.refiller.Advance()
 	if e.early != nil {

@@ -61,9 +61,9 @@ func TestHistoryThatMovesBetweenTheDonorsIsNotMissed(t *testing.T) {
 	r := newHistoryRig(t)
 	r.giveHistory(1, edits)
 	r.giveHistory(2, 1)
-	for turn := range 4 {
+	for step := range 4 {
 		// Site 0 has just passed over one site, which now gets the history. The other is wiped, and has begun to refill.
-		passed, other := mesh.Site(1+turn%2), mesh.Site(2-turn%2)
+		passed, other := mesh.Site(1+step%2), mesh.Site(2-step%2)
 		clear(r.history)
 		r.runUntil(func() bool { return len(r.history) > 0 })
 		r.giveHistory(passed, 1)

@@ -23,7 +23,7 @@ type Puller struct {
 	checking       int // jobs that look for fetches' chunks on the disk
 	awaitsSnapshot bool
 	awaited        bool            // the window counts it so: also afterwards, until the snapshot's fetches could lead
-	reachable      mesh.SiteSet    // in the last turn that had work
+	reachable      mesh.SiteSet    // in the last cycle that had work
 	givenUp        [mesh.Sites]int // how often each site was, for sending nothing, since it last answered promptly
 	// Pulled counts the bytes that have been written.
 	Pulled int
@@ -171,7 +171,7 @@ func (p *Puller) Close() {
 	p.config.Window.chooseLeader(nil, p.windowBytes())
 }
 
-// Advance sends whatever requests are due. Call it in every turn.
+// Advance sends whatever requests are due. Call it in every cycle.
 func (p *Puller) Advance() {
 	if !p.Busy() {
 		return
@@ -310,8 +310,8 @@ func (p *Puller) ask(site mesh.Site, urgent bool) bool {
 // Nor does a log: only the window bounds the requests that one waits for.
 func (p *Puller) hasRoomFor(f *Fetch, bytes int) bool {
 	small := p.config.RequestBytes / 16
-	inTurn := f.Urgent && f.size <= small || p.config.Window.letsPass(f, p.windowBytes())
-	return inTurn && (bytes <= small || f.holdsUpLog || !p.config.Pulls.Full()) && p.config.Disk.HasRoomToFollow(bytes)
+	mayGo := f.Urgent && f.size <= small || p.config.Window.letsPass(f, p.windowBytes())
+	return mayGo && (bytes <= small || f.holdsUpLog || !p.config.Pulls.Full()) && p.config.Disk.HasRoomToFollow(bytes)
 }
 
 func (r *request) hasRoom(id chunk.ID, limit int) bool {

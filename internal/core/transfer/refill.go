@@ -62,8 +62,8 @@ type refill struct {
 // maxRunning documents are copied at once, besides those that clients are waiting for.
 const maxRunning = 128
 
-// maxEndedInTurn bounds a turn's work when many documents turn out to need nothing, since each costs a read of its record.
-const maxEndedInTurn = 512
+// maxEndedPerCycle bounds a cycle's work when many documents turn out to need nothing, since each costs a read of its record.
+const maxEndedPerCycle = 512
 
 // NewRefiller starts on the gaps of documents that have just been opened. If that was after a snapshot,
 // donor is the site that sent it, and inUse the documents to copy first, the most likely to be wanted at their head.
@@ -86,7 +86,7 @@ func (r *Refiller) Busy() bool { return len(r.running)+len(r.scavenges)+r.waitin
 
 func (r *Refiller) waiting() int { return len(r.texts) + len(r.histories) + len(r.givenUp) }
 
-// Advance takes each document's next step. Call it in every turn, before the Puller's.
+// Advance takes each document's next step. Call it in every cycle, before the Puller's.
 func (r *Refiller) Advance() {
 	found, wanted := r.docs.TakeGaps()
 	r.texts = append(r.texts, found...)
@@ -98,7 +98,7 @@ func (r *Refiller) Advance() {
 	}
 	r.scavenges = slices.DeleteFunc(r.scavenges, r.stepScavenge)
 	ended := 0
-	for i := 0; i < len(r.running) || ended < maxEndedInTurn && r.startNext(); {
+	for i := 0; i < len(r.running) || ended < maxEndedPerCycle && r.startNext(); {
 		r.step(r.running[i])
 		if r.running[i].ended {
 			r.running = slices.Delete(r.running, i, i+1)

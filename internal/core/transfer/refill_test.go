@@ -26,18 +26,18 @@ func (d *filledDocuments) GapOf(string) (*document.Gap, document.Manifest) {
 	return nil, document.Manifest{}
 }
 
-func TestATurnReadsABoundedNumberOfRecords(t *testing.T) {
-	const count = 10 * maxEndedInTurn
+func TestACycleReadsABoundedNumberOfRecords(t *testing.T) {
+	const count = 10 * maxEndedPerCycle
 	docs := new(filledDocuments)
 	for i := range count {
 		docs.found = append(docs.found, strconv.Itoa(i))
 	}
 	r := NewRefiller(Config{}, nil, docs, 0, nil)
 	r.Advance()
-	if docs.read > maxEndedInTurn {
-		t.Fatalf("one turn read %d records", docs.read)
+	if docs.read > maxEndedPerCycle {
+		t.Fatalf("one cycle read %d records", docs.read)
 	}
-	for turns := 0; r.Busy() && turns < count; turns++ {
+	for cycles := 0; r.Busy() && cycles < count; cycles++ {
 		r.Advance()
 	}
 	if docs.read != count {

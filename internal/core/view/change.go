@@ -31,7 +31,7 @@ func (c *change) isFor(ballot Ballot) bool {
 
 // ShouldPromise reports whether to accept an invitation. If so the caller calls Promise. Either way it then calls Receive.
 func (m *Machine) ShouldPromise(from mesh.Site, p *Proposal) bool {
-	if m.learner || !p.Members.Has(from) || m.change.isFor(p.Ballot) || m.wouldJoinSecondCluster(from, p) || m.mayLackWitnesses(p) {
+	if m.learner || !p.Members.Has(from) || m.change.isFor(p.Ballot) || m.wouldJoinSecondCluster(from, p) || m.mayLackAttesters(p) {
 		return false
 	}
 	return !m.leavesOutWelcomeMember(p) && m.state.mayPromise(m.config.Site, p)
@@ -132,7 +132,7 @@ func (m *Machine) Bypasses(view Ballot) bool {
 	return base.Less(view)
 }
 
-// Advance sends the promises that are due, and notes when damage has been made good. Call it in every turn, unless a snapshot is being installed.
+// Advance sends the promises that are due, and notes when damage has been made good. Call it in every cycle, unless a snapshot is being installed.
 func (m *Machine) Advance() {
 	m.regainWhatIsOwed()
 	c := &m.change

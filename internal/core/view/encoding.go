@@ -229,7 +229,7 @@ func (d *decoder) proposal(m *pb.Proposal) *Proposal {
 func (v *Votes) proto() *pb.Votes {
 	m := &pb.Votes{View: v.View.Proto(), Voted: pb.Numbers(v.Voted), Counted: v.Counted, Continues: uint32(v.Continues)}
 	for _, ballot := range v.Skipped {
-		m.Skipped = append(m.Skipped, &pb.Ballot{Round: ballot.Round, Mark: ballot.Mark})
+		m.Skipped = append(m.Skipped, &pb.Ballot{Round: ballot.Round, Digest: ballot.Digest})
 	}
 	return m
 }

@@ -66,7 +66,7 @@ func TestEveryFieldReadsBack(t *testing.T) {
 // If this fails, sites that run different builds would propose different ballots for the same view change.
 func TestTheDigestNeverChanges(t *testing.T) {
 	p := Proposal{
-		Members: mesh.Everyone, Voters: Voters{3, Ballot{Round: 4, Mark: 5}}, Founding: true, Secret: Secret{6, 7},
+		Members: mesh.Everyone, Voters: Voters{3, Ballot{Round: 4, Digest: 5}}, Founding: true, Secret: Secret{6, 7},
 		Fingerprints: [...]Fingerprint{{
 			Incarnation: 8, Promised: Ballot{Round: 9}, Installed: Ballot{Round: 10}, Voters: Ballot{Round: 11}, Pledge: 5, MovedTo: 12,
 		}, {}, {Incarnation: 13}},

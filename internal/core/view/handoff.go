@@ -51,7 +51,7 @@ func (m *Machine) Promote(h *Handoff) {
 
 // Succeed ends a promoted replica's time as a learner, once its logs have all that its predecessor's had, or it has
 // waited too long for that. It returns the handoff if this replica has just become its predecessor's incarnation.
-// The caller must then take over the vote, and what is known to be committed. Call it in every turn.
+// The caller must then take over the vote, and what is known to be committed. Call it in every cycle.
 func (m *Machine) Succeed() *Handoff {
 	h := m.succession.pending
 	if h == nil {

@@ -39,10 +39,10 @@ type Config struct {
 	Random   func() uint64               // unguessable, and never zero
 	WaitsFor func(absent mesh.Site) bool // whether requests wait for tokens that it holds, or for its decisions
 
-	// IsWitnessed reports whether no other node of another site can have taken an incarnation's place unknown to this one. It may be nil if sites have one node each.
-	IsWitnessed func(Pairing) bool
+	// IsAttested reports whether no other node of another site can have taken an incarnation's place unknown to this one. It may be nil if sites have one node each.
+	IsAttested func(Pairing) bool
 
-	WatchersWaitFor func(absent mesh.Site) bool // whether edits are shown late for want of its marks
+	WatchersWaitFor func(absent mesh.Site) bool // whether edits are shown late for want of its bounds
 
 	SendPromises func(to mesh.SiteSet, promises *Promises)
 	SendRefusal  func(to mesh.SiteSet, ballot Ballot)
@@ -131,7 +131,7 @@ func NewMachine(config Config, hard HardState) *Machine {
 	return m
 }
 
-// Start is called once, in the replica's first turn.
+// Start is called once, in the replica's first cycle.
 func (m *Machine) Start(wall time.Time) {
 	m.started, m.found = m.now(), m.config.Logs.Held()
 	if !m.state.Owed.View.IsZero() {
@@ -231,7 +231,7 @@ func (m *Machine) IsQuorumWith(site mesh.Site, state *State) bool {
 	return isQuorum(m.config.Site, site, &m.state, state)
 }
 
-// Observe notes which members are doing their share. Call it in every turn, once the grades are up to date.
+// Observe notes which members are doing their share. Call it in every cycle, once the grades are up to date.
 func (m *Machine) Observe() {
 	m.forgetDivergedView()
 	for s := range (m.otherSites() &^ m.config.Health.Working()).All() {

@@ -138,7 +138,7 @@ func (k *cluster) probe(s *testSite, site mesh.Site) {
 	s.open = s.open || s.Installed() && progress.Installed && progress.View == s.Current().Ballot
 }
 
-func (k *cluster) turn(site mesh.Site) {
+func (k *cluster) cycle(site mesh.Site) {
 	s := k.sites[site]
 	s.health.SetTime(k.now)
 	if !s.stalled {
@@ -185,7 +185,7 @@ func (k *cluster) run(d time.Duration) {
 		}
 		for site := range mesh.Everyone.All() {
 			if !k.sites[site].paused {
-				k.turn(site)
+				k.cycle(site)
 			}
 		}
 	}

@@ -48,7 +48,7 @@ func (m *Machine) Obstacle() error {
 func (m *Machine) Busy() bool { return !m.proposer.wantedSince.IsZero() || m.Changing() }
 
 // Propose returns the view change that this replica should start now, or nil. The caller then calls Promise.
-// Call it in every turn. A replica that has not caught up proposes nothing, since the others would have to wait for it.
+// Call it in every cycle. A replica that has not caught up proposes nothing, since the others would have to wait for it.
 func (m *Machine) Propose(caughtUp bool) *Proposal {
 	p := &m.proposer
 	m.updateExcluded()
@@ -141,7 +141,7 @@ func (m *Machine) withoutAbsentMember() mesh.SiteSet {
 func (m *Machine) DropSilent() { m.proposer.dropAsked = m.now() }
 
 // shouldDrop reports whether to drop an absent member, which frees its tokens and lets old entries be forgotten.
-// Writes go on without that, so there is no hurry unless its tokens, decisions or marks are wanted, it is to be retired, or DropSilent was called.
+// Writes go on without that, so there is no hurry unless its tokens, decisions or bounds are wanted, it is to be retired, or DropSilent was called.
 func (m *Machine) shouldDrop(site, partner mesh.Site) bool {
 	absence, other := m.Absence(site), &m.others[site]
 	keepsFailing := m.hasBegun(site) && m.config.Health.Unsteady(site) && m.arrears(site) >= m.config.DropAfter
@@ -292,7 +292,7 @@ func (m *Machine) plan(sites mesh.SiteSet) (*Proposal, error) {
 	}
 	r.lacking = m.wouldLoseAgain(r)
 	for s := range sites.Without(r.proposer).All() {
-		r.unwitnessed = r.unwitnessed || m.lacksWitnesses(s)
+		r.unattested = r.unattested || m.lacksAttesters(s)
 	}
 	proposal, err := plan(r)
 	if partner, ok := m.soundSolePartner(); ok && errors.Is(err, ErrLostDisks) {

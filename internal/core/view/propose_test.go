@@ -107,7 +107,7 @@ func TestADroppedSiteWaitsAWhileForTheViewOfTwoToOpen(t *testing.T) {
 		for range d / step {
 			k.now = k.now.Add(step)
 			k.answers[a].progress.Open = false
-			k.turn(c)
+			k.cycle(c)
 		}
 		return k.sites[c].Promised() != before
 	}

@@ -35,7 +35,7 @@ type resumption struct {
 // KeptRunning reports whether the process that installed the incarnation's last view still runs, or has handed it off.
 func (s *State) KeptRunning() bool { return !s.Installed.IsZero() && s.Resumed == 0 }
 
-// UpdateSeal brings a seal up to date, but for Serial and Decided. Call it at the end of every turn, unless Resuming.
+// UpdateSeal brings a seal up to date, but for Serial and Decided. Call it at the end of every cycle, unless Resuming.
 func (m *Machine) UpdateSeal(s *Seal) {
 	if m.state.Installed == m.synced.Installed {
 		s.Incarnation, s.Installed, s.Voted = m.state.Incarnation, m.state.Installed, m.config.Logs.Voted()

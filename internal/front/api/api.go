@@ -23,7 +23,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/ops/dispatch"
 	"quillmesh.dev/quillmesh/internal/ops/versions"
 	"quillmesh.dev/quillmesh/internal/problem"
-	"quillmesh.dev/quillmesh/internal/turns"
+	"quillmesh.dev/quillmesh/internal/slots"
 )
 
 // Options configure the API.
@@ -58,9 +58,9 @@ type server struct {
 	largestBody   int // that one caller can find room for
 	members       *recent[[]member]
 	agents        *agentTotals
-	redlines      *turns.FairQueue
-	docLists      *turns.PerCaller
-	lifts         *turns.PerCaller
+	redlines      *slots.FairQueue
+	docLists      *slots.PerCaller
+	lifts         *slots.PerCaller
 	keeper        *versions.Keeper
 	gateway       *gateway.Gateway
 	cursors       *rooms
@@ -104,8 +104,8 @@ func assemble(ctx context.Context, n Node, table *dispatch.Table, debts gateway.
 	s.largestBody = s.bodies.Limit()/2 - 1
 	s.redlines = newRedlineQueue()
 	s.policy = n.Policy()
-	s.wallsUnderWay, s.lifts = memory.NewPool(wallBytesUnderWay), turns.NewPerCaller(1)
-	s.docLists, s.keeper = turns.NewPerCaller(1), versions.NewKeeper(s.bodies)
+	s.wallsUnderWay, s.lifts = memory.NewPool(wallBytesUnderWay), slots.NewPerCaller(1)
+	s.docLists, s.keeper = slots.NewPerCaller(1), versions.NewKeeper(s.bodies)
 	s.gateway = gateway.New(ctx, n.Site()+"/"+n.Name(), debts, n.Answers(), options.Providers)
 	s.audit = n.Audit()
 	s.metricsPages = newMetricsPages(prometheus.DefaultGatherer)

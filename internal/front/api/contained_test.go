@@ -43,7 +43,7 @@ type countingNode struct {
 }
 
 func (n *countingNode) Read(ctx context.Context, read docs.Read) (docs.Text, error) {
-	if strings.Contains(read.Doc, mesh.VersionMark) {
+	if strings.Contains(read.Doc, mesh.VersionSeparator) {
 		n.copiesRead.Add(1)
 	}
 	return n.fakeNode.Read(ctx, read)

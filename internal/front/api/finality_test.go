@@ -8,21 +8,21 @@ import (
 	"quillmesh.dev/quillmesh/internal/lab"
 )
 
-func TestAShareThatOnlyItsWitnessHasIsVoidOnceItsMakerIsRevoked(t *testing.T) {
+func TestAShareThatOnlyItsApproverHasIsVoidOnceItsMakerIsRevoked(t *testing.T) {
 	t.Parallel()
 	f := startPlainFirm(t, lab.Config{Delays: &lab.Delays{}})
-	third, witness, asker := f.Nodes[:1], f.Nodes[1:2], f.Nodes[2:]
+	third, approver, asker := f.Nodes[:1], f.Nodes[1:2], f.Nodes[2:]
 	f.write(asker[0], "merger", secret)
 	f.Isolate(third, lab.Blackhole)
-	f.CutOneWay(witness, asker, lab.Blackhole)
+	f.CutOneWay(approver, asker, lab.Blackhole)
 	if a := f.once(asker[0], f.as("leaver", auth.Administrator, "*"), "PUT /v1/docs/merger/shares/s1", `{"name":"friend","role":"editor"}`); a.StatusCode != 503 {
 		t.Fatal("setting up: the share gets", a.StatusCode)
 	}
-	f.Isolate(witness, lab.Blackhole) // A reset is made one direction at a time, and would let a connection through meanwhile.
+	f.Isolate(approver, lab.Blackhole) // A reset is made one direction at a time, and would let a connection through meanwhile.
 	f.Cut(third, asker, lab.Reset)
 	f.HealBetween(third, asker)
 	f.revoke(third[0], "leaver")
-	f.Isolate(witness, lab.Reset)
+	f.Isolate(approver, lab.Reset)
 	f.Heal()
 	for _, n := range f.Nodes {
 		f.freshText(n, "merger")

@@ -38,7 +38,7 @@ func (s *server) list(c *call) error {
 	if len(words) > 0 {
 		candidates = mostSearched
 	}
-	summaries, next, err := s.summariesInTurn(c, after, candidates)
+	summaries, next, err := s.summariesInSlot(c, after, candidates)
 	if err == nil {
 		err = c.chargeAnswer(len(summaries) * summaryBytes)
 	}
@@ -58,15 +58,15 @@ func (s *server) list(c *call) error {
 	return c.reply(answer)
 }
 
-// summariesInTurn makes one list at a time for each name, since every shard works on it, ahead of the edits that come meanwhile.
-func (s *server) summariesInTurn(c *call, after string, limit int) (summaries []docs.Summary, next string, err error) {
+// summariesInSlot makes one list at a time for each name, since every shard works on it, ahead of the edits that come meanwhile.
+func (s *server) summariesInSlot(c *call, after string, limit int) (summaries []docs.Summary, next string, err error) {
 	ctx, cancel := c.req.Deadline()
 	defer cancel()
-	endTurn, err := s.docLists.Take(ctx, c.who.name())
+	freeSlot, err := s.docLists.Take(ctx, c.who.name())
 	if err != nil {
 		return nil, "", errListsQueued
 	}
-	defer endTurn()
+	defer freeSlot()
 	names, more, err := c.visibleDocs(after, limit)
 	if err != nil {
 		return nil, "", err

@@ -11,7 +11,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/formats/redline"
 	"quillmesh.dev/quillmesh/internal/ops/docs"
 	"quillmesh.dev/quillmesh/internal/problem"
-	"quillmesh.dev/quillmesh/internal/turns"
+	"quillmesh.dev/quillmesh/internal/slots"
 )
 
 const (
@@ -24,8 +24,8 @@ const (
 )
 
 // newRedlineQueue runs few redlines at once, even on a large machine, since each holds two whole texts, and may work for over a second.
-func newRedlineQueue() *turns.FairQueue {
-	return turns.NewFairQueue(min(max(1, runtime.GOMAXPROCS(0)/4), 2))
+func newRedlineQueue() *slots.FairQueue {
+	return slots.NewFairQueue(min(max(1, runtime.GOMAXPROCS(0)/4), 2))
 }
 
 type redlineAnswer struct {

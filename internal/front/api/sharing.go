@@ -171,11 +171,11 @@ func (s *server) liftRule(c *call) error {
 	}
 	ctx, cancel := c.req.Deadline()
 	defer cancel()
-	endTurn, err := s.lifts.Take(ctx, c.who.name()+"\n"+c.doc+"\n"+c.r.PathValue("id"))
+	freeSlot, err := s.lifts.Take(ctx, c.who.name()+"\n"+c.doc+"\n"+c.r.PathValue("id"))
 	if err != nil {
 		return err
 	}
-	defer endTurn()
+	defer freeSlot()
 	changes, err := s.findRule(c, request.Key != "")
 	if err != nil {
 		return err

@@ -10,8 +10,8 @@ import (
 	"time"
 )
 
-// inTurnFor is how long a hello may have waited, and still go before newer ones from its source.
-const inTurnFor = time.Second
+// inOrderFor is how long a hello may have waited, and still go before newer ones from its source.
+const inOrderFor = time.Second
 
 // hellos gives a few slots to the handshakes that wait for them. It is safe for concurrent use.
 //
@@ -21,16 +21,16 @@ type hellos struct {
 	slots     int
 	yieldedAt atomic.Pointer[time.Time]
 
-	mu      sync.Mutex
-	taken   int
-	sources map[netip.Prefix]*source // those that have any waiting
-	turns   list.List                // of *source
+	mu       sync.Mutex
+	taken    int
+	sources  map[netip.Prefix]*source // those that have any waiting
+	rotation list.List                // of *source
 }
 
 type source struct {
-	network netip.Prefix
-	turn    *list.Element
-	waiting list.List // of *hello, the oldest first
+	network    netip.Prefix
+	inRotation *list.Element
+	waiting    list.List // of *hello, the oldest first
 }
 
 type hello struct {
@@ -55,7 +55,7 @@ func (q *hellos) join(from netip.Prefix) *hello {
 	s := q.sources[from]
 	if s == nil {
 		s = &source{network: from}
-		q.sources[from], s.turn = s, q.turns.PushBack(s)
+		q.sources[from], s.inRotation = s, q.rotation.PushBack(s)
 	}
 	h := &hello{since: time.Now(), given: make(chan struct{}), source: s}
 	h.place = s.waiting.PushBack(h)
@@ -88,13 +88,13 @@ func (q *hellos) leave(h *hello) {
 }
 
 func (q *hellos) fillSlot() {
-	if q.taken == q.slots || q.turns.Len() == 0 {
+	if q.taken == q.slots || q.rotation.Len() == 0 {
 		return
 	}
-	s := q.turns.Front().Value.(*source)
-	q.turns.MoveToBack(s.turn)
+	s := q.rotation.Front().Value.(*source)
+	q.rotation.MoveToBack(s.inRotation)
 	next := s.waiting.Front().Value.(*hello)
-	if time.Since(next.since) > inTurnFor {
+	if time.Since(next.since) > inOrderFor {
 		next = s.waiting.Back().Value.(*hello)
 	}
 	q.remove(next)
@@ -106,7 +106,7 @@ func (q *hellos) remove(h *hello) {
 	s := h.source
 	s.waiting.Remove(h.place)
 	if h.place = nil; s.waiting.Len() == 0 {
-		q.turns.Remove(s.turn)
+		q.rotation.Remove(s.inRotation)
 		delete(q.sources, s.network)
 	}
 }

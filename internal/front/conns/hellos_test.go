@@ -117,7 +117,7 @@ func TestAFloodOfHellosDelaysOnlyItsOwnSource(t *testing.T) {
 	for len(waiting) > 0 {
 		serveOne()
 	}
-	if q.taken+len(q.sources)+q.turns.Len() != 0 {
+	if q.taken+len(q.sources)+q.rotation.Len() != 0 {
 		t.Errorf("%d slots are still taken, and %d sources known", q.taken, len(q.sources))
 	}
 }

@@ -15,7 +15,7 @@ import (
 	sdk "github.com/modelcontextprotocol/go-sdk/mcp"
 
 	"quillmesh.dev/quillmesh/client"
-	"quillmesh.dev/quillmesh/internal/turns"
+	"quillmesh.dev/quillmesh/internal/slots"
 )
 
 const instructions = `Quillmesh holds long documents that many people and agents edit at once. Never read a whole document.
@@ -43,7 +43,7 @@ type server struct {
 	*sdk.Server
 	connect  func(*sdk.CallToolRequest) (*client.Client, error)
 	patience time.Duration
-	lists    *turns.PerCaller
+	lists    *slots.PerCaller
 }
 
 func newServer(connect func(*sdk.CallToolRequest) (*client.Client, error), patience time.Duration) server {
@@ -53,7 +53,7 @@ func newServer(connect func(*sdk.CallToolRequest) (*client.Client, error), patie
 			// The tools never change. A stream that waited for that would outlive its credential.
 			Capabilities: &sdk.ServerCapabilities{Tools: &sdk.ToolCapabilities{ListChanged: false}},
 		}),
-		connect, patience, turns.NewPerCaller(listsAtOnce),
+		connect, patience, slots.NewPerCaller(listsAtOnce),
 	}
 	s.addTools()
 	s.AddReceivingMiddleware(takeNullForAbsent)
@@ -74,11 +74,11 @@ func add[In, Out any](s server, tool *sdk.Tool, run func(context.Context, *clien
 			return nil, out, explain(badInput("the arguments must be UTF-8, with no half of a surrogate pair, and give no field twice"))
 		}
 		if credential := credentialOf(r); credential != "" && fetchesPages[tool.Name] {
-			endTurn, err := s.lists.Take(ctx, credential)
+			freeSlot, err := s.lists.Take(ctx, credential)
 			if err != nil {
 				return nil, out, errors.New("overloaded: this credential has too many such calls under way, so make this one again shortly")
 			}
-			defer endTurn()
+			defer freeSlot()
 		}
 		c, err := s.connect(r)
 		if err == nil {

@@ -6,8 +6,8 @@ import (
 )
 
 const (
-	// ExtensionMark is in each entry that the Extending program logs in the newest format.
-	ExtensionMark = "~laterformat~"
+	// ExtensionText is in each entry that the Extending program logs in the newest format.
+	ExtensionText = "~laterformat~"
 	// TooEarly, in its environment, has it write that form whatever format is on.
 	TooEarly = "QUILLMESH_PLANTED=too-early"
 )
@@ -16,7 +16,7 @@ const (
 func Extending(t testing.TB) (binary string) {
 	t.Helper()
 	const file, logging = "core/replica/write.go", "e.Seen = r.state.Applied()"
-	field := strconv.Quote("\xc2\x3e\x0d" + ExtensionMark) // field 1000 of a protobuf message
+	field := strconv.Quote("\xc2\x3e\x0d" + ExtensionText) // field 1000 of a protobuf message
 	return PlantAll(t,
 		Change{file, "import (", `import ("os"; "slices"; "quillmesh.dev/quillmesh/internal/wire"`},
 		Change{file, logging, `if r.config.Shared.Format.On().Has(wire.Extensions) || tooEarly {

@@ -114,7 +114,7 @@ func (d *Directory) working() (shards placement.Set) {
 	layout, now := d.Layout(), d.env.Now()
 	for shard := range layout.Mine.Each() {
 		own := d.OwnStatus(shard)
-		if layout.Table.Claims[d.site][shard].Turn < own.State.RestartedTogetherMS() {
+		if layout.Table.Claims[d.site][shard].Generation < own.State.RestartedTogetherMS() {
 			continue
 		}
 		for site := range own.Members.Without(d.site).All() {

@@ -26,7 +26,7 @@ func (e *echo) SendPong(p *Peer, message []byte) {
 
 func sampleStatus() replica.Status {
 	const random = 1 << 63
-	v, ballot := mesh.Vector{100_000, 200_000, 300_000}, view.Ballot{Round: 1 << 40, Mark: random}
+	v, ballot := mesh.Vector{100_000, 200_000, 300_000}, view.Ballot{Round: 1 << 40, Digest: random}
 	registration := view.Registration{Incarnation: random, Disk: random, Since: ballot}
 	return replica.Status{
 		Progress: replica.Progress{Incarnation: random, View: ballot, Trimmed: v, Held: v, Voted: v, Committed: v, Archived: v, Recoverable: v},

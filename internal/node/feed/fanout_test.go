@@ -12,7 +12,7 @@ import (
 func BenchmarkFanOut(b *testing.B) {
 	for _, audience := range []int{150, 5000} {
 		b.Run(fmt.Sprint(audience), func(b *testing.B) {
-			f := &Feed{changed: make(chan struct{}), head: Mark{Version: "v"}}
+			f := &Feed{changed: make(chan struct{}), head: Position{Version: "v"}}
 			ctx, cancel := context.WithCancel(b.Context())
 			defer cancel()
 			var delivered sync.WaitGroup

@@ -20,19 +20,19 @@ import (
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
-// Mark is a version of the document, both as the replica and as clients know it.
-type Mark struct {
+// Position is a version of the document, both as the replica and as clients know it.
+type Position struct {
 	Vector  mesh.Vector
 	Version string
 }
 
 // Update is what a source has to say.
 type Update struct {
-	// Events lead from the mark that was asked for to Head. With Gap set there are none:
-	// the source cannot go on from that mark, and starts again at Head.
+	// Events lead from the position that was asked for to Head. With Gap set there are none:
+	// the source cannot go on from that position, and starts again at Head.
 	Events []byte
 	Gap    bool
-	Head   Mark
+	Head   Position
 	// AsOf is a moment before which every edit acknowledged anywhere is in Head.
 	AsOf time.Time
 	// Beat says that now is a good moment for a status, because AsOf is new.
@@ -41,14 +41,14 @@ type Update struct {
 
 // Source is where a document's changes come from: its replica, or the feed beside its replica.
 type Source interface {
-	// Pull waits for what follows from, or for the next beat. The zero Mark gets a gap.
-	Pull(ctx context.Context, from Mark) (Update, error)
+	// Pull waits for what follows from, or for the next beat. The zero Position gets a gap.
+	Pull(ctx context.Context, from Position) (Update, error)
 	// Newest is the present version. It includes after, unless that is empty.
-	Newest(ctx context.Context, after string) (Mark, error)
-	// Bridge returns an event that leads from since to the mark: a change if it can, else a reset.
-	Bridge(ctx context.Context, since string, to Mark) ([]byte, error)
-	// Excerpt follows a range from since, or from the mark itself if that is empty, and gives its text at the mark.
-	Excerpt(ctx context.Context, since string, r Range, to Mark) (Excerpt, error)
+	Newest(ctx context.Context, after string) (Position, error)
+	// Bridge returns an event that leads from since to the position: a change if it can, else a reset.
+	Bridge(ctx context.Context, since string, to Position) ([]byte, error)
+	// Excerpt follows a range from since, or from the position itself if that is empty, and gives its text at the position.
+	Excerpt(ctx context.Context, since string, r Range, to Position) (Excerpt, error)
 	Close()
 }
 
@@ -67,7 +67,7 @@ const (
 
 // batch is one step of the backlog.
 type batch struct {
-	from, to Mark
+	from, to Position
 	events   Chunk
 	made     time.Time
 	step     func() (*step, error) // works it out once
@@ -87,7 +87,7 @@ type Feed struct {
 	backlog  []*batch
 	slab     []byte // whose free end takes the next batch
 	bytes    int
-	head     Mark
+	head     Position
 	asOf     time.Time
 	beats    uint64
 	gone     error              // why the document is no more, if the source has said so
@@ -216,15 +216,15 @@ func (f *Feed) lay(events []byte) []byte {
 type glance struct {
 	batches []*batch
 	gap     bool // the reader's place is not in the backlog
-	head    Mark
+	head    Position
 	asOf    time.Time
 	beats   uint64
 	gone    error
 	changed <-chan struct{}
 }
 
-// look appends to batches whatever leads from a mark to the head. The reader's group may be nil.
-func (f *Feed) look(from Mark, group *wakeGroup, batches []*batch) glance {
+// look appends to batches whatever leads from a position to the head. The reader's group may be nil.
+func (f *Feed) look(from Position, group *wakeGroup, batches []*batch) glance {
 	f.mu.RLock()
 	defer f.mu.RUnlock()
 	g := glance{batches: batches, head: f.head, asOf: f.asOf, beats: f.beats, gone: f.gone, changed: f.changed}
@@ -245,7 +245,7 @@ func (f *Feed) look(from Mark, group *wakeGroup, batches []*batch) glance {
 }
 
 // recall finds a version in the backlog.
-func (f *Feed) recall(version string) (Mark, bool) {
+func (f *Feed) recall(version string) (Position, bool) {
 	f.mu.RLock()
 	defer f.mu.RUnlock()
 	for _, b := range slices.Backward(f.backlog) {
@@ -253,11 +253,11 @@ func (f *Feed) recall(version string) (Mark, bool) {
 			return b.from, true
 		}
 	}
-	return Mark{}, false
+	return Position{}, false
 }
 
 // reach waits for the head to include a version, and returns the head.
-func (f *Feed) reach(ctx context.Context, v mesh.Vector) (Mark, error) {
+func (f *Feed) reach(ctx context.Context, v mesh.Vector) (Position, error) {
 	for {
 		f.mu.RLock()
 		head, changed := f.head, f.changed
@@ -268,13 +268,13 @@ func (f *Feed) reach(ctx context.Context, v mesh.Vector) (Mark, error) {
 		select {
 		case <-changed:
 		case <-ctx.Done():
-			return Mark{}, ctx.Err()
+			return Position{}, ctx.Err()
 		}
 	}
 }
 
 // pull serves another node's feed.
-func (f *Feed) pull(ctx context.Context, from Mark) (Update, error) {
+func (f *Feed) pull(ctx context.Context, from Position) (Update, error) {
 	g := f.look(from, nil, nil)
 	beats := g.beats
 	for !g.gap && len(g.batches) == 0 && g.beats == beats {

@@ -50,16 +50,16 @@ func (s *typist) add(more string) {
 
 func (s *typist) Close() {}
 
-func (s *typist) Newest(context.Context, string) (m Mark, err error) {
+func (s *typist) Newest(context.Context, string) (m Position, err error) {
 	s.do(func() {
-		if m = (Mark{mesh.Vector{uint64(len(s.text))}, strconv.Itoa(len(s.text))}); s.away {
+		if m = (Position{mesh.Vector{uint64(len(s.text))}, strconv.Itoa(len(s.text))}); s.away {
 			err = errors.New("away")
 		}
 	})
 	return m, err
 }
 
-func (s *typist) Pull(ctx context.Context, from Mark) (u Update, err error) {
+func (s *typist) Pull(ctx context.Context, from Position) (u Update, err error) {
 	if u.Gap = from.Version == ""; !u.Gap {
 		select {
 		case <-s.typed:
@@ -76,7 +76,7 @@ func (s *typist) Pull(ctx context.Context, from Mark) (u Update, err error) {
 	return u, err
 }
 
-func (s *typist) Bridge(_ context.Context, since string, to Mark) (event []byte, _ error) {
+func (s *typist) Bridge(_ context.Context, since string, to Position) (event []byte, _ error) {
 	s.do(func() {
 		at, _ := strconv.Atoi(since)
 		if more := s.text[at:to.Vector[0]]; since == "" {
@@ -88,7 +88,7 @@ func (s *typist) Bridge(_ context.Context, since string, to Mark) (event []byte,
 	return event, nil
 }
 
-func (s *typist) Excerpt(context.Context, string, Range, Mark) (Excerpt, error) {
+func (s *typist) Excerpt(context.Context, string, Range, Position) (Excerpt, error) {
 	return Excerpt{}, errors.New("ranges are tested with a real text")
 }
 
@@ -98,7 +98,7 @@ type relay struct {
 	hub *Hub
 }
 
-func (r relay) Pull(ctx context.Context, from Mark) (Update, error) {
+func (r relay) Pull(ctx context.Context, from Position) (Update, error) {
 	return r.hub.Pull(ctx, "doc", from)
 }
 

@@ -45,7 +45,7 @@ func (h *Hub) newWatcher(ctx context.Context, f *Feed, all *watcherSet) *Watcher
 }
 
 // Pull lets another node's feed use this node's as its source.
-func (h *Hub) Pull(ctx context.Context, doc string, from Mark) (Update, error) {
+func (h *Hub) Pull(ctx context.Context, doc string, from Position) (Update, error) {
 	f := h.join(doc)
 	defer f.count(-1)
 	return f.pull(ctx, from)

@@ -36,9 +36,9 @@ const (
 
 // view is the state of a watcher that follows a range.
 type view struct {
-	Range   // at the watcher's mark
+	Range   // at the watcher's position
 	every   time.Duration
-	pending []byte    // the edits that lead from what was delivered to the watcher's mark, as a JSON list
+	pending []byte    // the edits that lead from what was delivered to the watcher's position, as a JSON list
 	dueAt   time.Time // of the next change event
 
 	delivered place
@@ -78,7 +78,7 @@ func (h *Hub) WatchRange(ctx context.Context, doc string, watch RangeWatch) (*Wa
 
 // excerpt makes the reset that takes a range of the text at since to the feed's head.
 func (f *Feed) excerpt(ctx context.Context, since string, r Range, unread *unread) (b bridge) {
-	var newest Mark
+	var newest Position
 	b.err = f.askForExcerpt(ctx, func() (err error) {
 		newest, err = f.source.Newest(ctx, since)
 		return err

@@ -40,7 +40,7 @@ func newNaive(t *testing.T, length int) (*naive, *Hub) {
 	return s, NewHub(t.Context(), memory.NewPool(1<<30), func(string) Source { return s })
 }
 
-func markOf(n int) Mark { return Mark{mesh.Vector{uint64(n)}, strconv.Itoa(n)} }
+func positionOf(n int) Position { return Position{mesh.Vector{uint64(n)}, strconv.Itoa(n)} }
 
 func applied(content []rune, patches []text.Patch) []rune {
 	content = slices.Clone(content)
@@ -93,17 +93,17 @@ func (s *naive) moved(r Range, since, to int) Range {
 
 func (s *naive) Close() {}
 
-func (s *naive) Bridge(context.Context, string, Mark) ([]byte, error) {
+func (s *naive) Bridge(context.Context, string, Position) ([]byte, error) {
 	panic("only ranges are watched")
 }
 
-func (s *naive) Newest(context.Context, string) (Mark, error) {
+func (s *naive) Newest(context.Context, string) (Position, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return markOf(len(s.edits)), nil
+	return positionOf(len(s.edits)), nil
 }
 
-func (s *naive) Pull(ctx context.Context, from Mark) (u Update, err error) {
+func (s *naive) Pull(ctx context.Context, from Position) (u Update, err error) {
 	if from.Version != "" {
 		select {
 		case <-s.edited:
@@ -115,7 +115,7 @@ func (s *naive) Pull(ctx context.Context, from Mark) (u Update, err error) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	u.Head, u.AsOf, u.Gap, s.jump = markOf(len(s.edits)), time.Now(), from.Version == "" || s.jump, false
+	u.Head, u.AsOf, u.Gap, s.jump = positionOf(len(s.edits)), time.Now(), from.Version == "" || s.jump, false
 	var edits []Edit
 	for n := int(from.Vector[0]); n < len(s.edits) && !u.Gap; n++ {
 		edits = append(edits, Edit{ID: fmt.Sprint("w:", n), Change: text.Change{Patches: s.edits[n]}})
@@ -126,7 +126,7 @@ func (s *naive) Pull(ctx context.Context, from Mark) (u Update, err error) {
 	return u, nil
 }
 
-func (s *naive) Excerpt(_ context.Context, since string, r Range, to Mark) (Excerpt, error) {
+func (s *naive) Excerpt(_ context.Context, since string, r Range, to Position) (Excerpt, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	last := int(to.Vector[0])
@@ -255,7 +255,7 @@ type relayed struct {
 	hub *Hub
 }
 
-func (r relayed) Pull(ctx context.Context, from Mark) (Update, error) {
+func (r relayed) Pull(ctx context.Context, from Position) (Update, error) {
 	return r.hub.Pull(ctx, "doc", from)
 }
 

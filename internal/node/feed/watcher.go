@@ -23,7 +23,7 @@ type Watcher struct {
 	life  context.Context
 	end   context.CancelFunc
 
-	at        Mark      // where the events returned so far lead
+	at        Position  // where the events returned so far lead
 	asOf      time.Time // every edit acknowledged before this is in at
 	beats     uint64
 	statusDue bool
@@ -38,7 +38,7 @@ type Watcher struct {
 // bridge is the outcome of a catch-up.
 type bridge struct {
 	event    Chunk
-	to       Mark
+	to       Position
 	moved    Range // where a watched range lies at to
 	err      error
 	freeSlot func()
@@ -243,7 +243,7 @@ type shared struct {
 }
 
 // bridge leads from since to a version that includes newest. It makes one from there at a time.
-func (f *Feed) bridge(ctx context.Context, since string, newest Mark) bridge {
+func (f *Feed) bridge(ctx context.Context, since string, newest Position) bridge {
 	s := f.share(since, +1)
 	defer f.share(since, -1)
 	s.mu.Lock()

@@ -100,13 +100,13 @@ func (l *logs) replay(record []byte) error {
 
 // A stub stands for a large edit: this mark, the number of the row that has its patches, and the rest of the entry.
 const (
-	stubMark  = 0xff
-	stubBytes = 1 + 8
+	stubPrefix = 0xff
+	stubBytes  = 1 + 8
 )
 
 // decodeEntry puts a large edit's patches in the entry itself. Only some sites recorded it as a stub, and all must come to the same entry.
 func (s *shard) decodeEntry(site mesh.Site, data []byte) (*entry.Entry, error) {
-	if len(data) >= stubBytes && data[0] == stubMark {
+	if len(data) >= stubBytes && data[0] == stubPrefix {
 		patches, err := s.from.Get(s.table(tablePayloads).Key(binary.BigEndian.Uint64(data[1:])))
 		if err != nil {
 			return nil, err

@@ -24,13 +24,13 @@ func readTable(r *wire.Reader, t *placement.Table) {
 	t.Founded, t.ClusterID = placement.Set(r.Fixed64()), r.Fixed64()
 	for site := range t.Claims {
 		for shard := range t.Claims[site] {
-			t.Claims[site][shard] = placement.Claim{Turn: r.Below(1 << 62), Node: r.Text()}
+			t.Claims[site][shard] = placement.Claim{Generation: r.Below(1 << 62), Node: r.Text()}
 		}
 	}
 	if len(r.Rest()) == 0 {
 		return
 	}
 	for shard := range t.Loads {
-		t.Loads[shard] = placement.Load{Turn: r.Below(1 << 62), Units: int(r.Below(1 << 31))}
+		t.Loads[shard] = placement.Load{Generation: r.Below(1 << 62), Units: int(r.Below(1 << 31))}
 	}
 }

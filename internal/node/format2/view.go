@@ -39,6 +39,6 @@ func (s *shard) convertView() error {
 	return s.to.SetView(v)
 }
 
-func readBallot(r *wire.Reader) view.Ballot { return view.Ballot{Round: r.Uint(), Mark: r.Uint()} }
+func readBallot(r *wire.Reader) view.Ballot { return view.Ballot{Round: r.Uint(), Digest: r.Uint()} }
 
 func readTimeline(r *wire.Reader) uint32 { return uint32(r.Below(1 << 32)) }

@@ -1,8 +1,8 @@
-// Package loop runs all of a node's replicas in turns, on one goroutine.
+// Package loop runs all of a node's replicas in cycles, on one goroutine.
 //
-// In a turn, each replica that has input or a due timer takes one step, those with input first. What the steps wrote
+// In a cycle, each replica that has input or a due timer takes one step, those with input first. What the steps wrote
 // then goes to the disk in one commit, and what they sent leaves in one burst. There is no fixed
-// tick: a turn begins as soon as there is work, and work gathers only while the loop or the disk is busy.
+// tick: a cycle begins as soon as there is work, and work gathers only while the loop or the disk is busy.
 //
 // Loop is that logic. It has no goroutine, clock, disk or socket, so the simulator runs it too.
 // Runner and Host give it those on a real node.
@@ -25,9 +25,9 @@ import (
 const (
 	// inputsPerStep keeps a flooded replica from holding back the others, or its own timers.
 	inputsPerStep = 512
-	// turnLength ends a turn early, so that the first replicas' output does not wait for the last ones' steps.
-	turnLength = time.Millisecond / 2
-	// leastForTimers is how long a turn may always spend on replicas that have no input: a few steps.
+	// cycleLength ends a cycle early, so that the first replicas' output does not wait for the last ones' steps.
+	cycleLength = time.Millisecond / 2
+	// leastForTimers is how long a cycle may always spend on replicas that have no input: a few steps.
 	leastForTimers = 60 * time.Microsecond
 	// largeWrite is the size from which a replica's writes get a commit of their own, which delays nobody else.
 	largeWrite = 256 << 10
@@ -38,7 +38,7 @@ const (
 // ErrPanic is the end of a replica whose code panicked. Its memory cannot be trusted.
 var ErrPanic = errors.New("the replica panicked")
 
-// Environment does a loop's I/O. It calls each done function later, between two turns, and then has a turn taken.
+// Environment does a loop's I/O. It calls each done function later, between two cycles, and then has a cycle run.
 type Environment interface {
 	Now() mesh.Instant
 	Clock() replica.Clock
@@ -87,9 +87,9 @@ type Owner interface {
 type Loop struct {
 	env   Environment
 	slots []*Slot
-	steps []*Slot // those that have stepped in this turn
+	steps []*Slot // those that have stepped in this cycle
 
-	nextWoken, nextTimed int // the indexes in slots at which the next turn's two rounds begin
+	nextWoken, nextTimed int // the indexes in slots at which the next cycle's two passes begin
 
 	sharing bool     // the shared commit is under way
 	shared  kv.Batch // its memory is used again
@@ -102,7 +102,7 @@ type Slot struct {
 	woken   bool           // it has input
 	probed  bool           // it has an answer to a probe, for which no client is likely to be waiting
 	timerAt mesh.Instant   // the earliest step that it has asked for, and not yet had
-	ready   *replica.Ready // of this turn
+	ready   *replica.Ready // of this cycle
 	stopped atomic.Bool    // which its jobs read too
 	left    chan struct{}  // closed at that moment
 
@@ -116,17 +116,17 @@ type Slot struct {
 // New returns a loop with no replicas.
 func New(env Environment) *Loop { return &Loop{env: env} }
 
-// Add gives a replica its first step in the next turn.
+// Add gives a replica its first step in the next cycle.
 func (l *Loop) Add(r Replica, owner Owner) *Slot {
 	s := &Slot{replica: r, owner: owner, left: make(chan struct{})}
 	l.slots = append(l.slots, s)
 	return s
 }
 
-// Wake gives the replica a step in the next turn, because it has input.
+// Wake gives the replica a step in the next cycle, because it has input.
 func (s *Slot) Wake() { s.woken = true }
 
-// Probed hands over another site's answer to a probe, between two turns. The replica gets a step as for a timer, unless it can sleep on.
+// Probed hands over another site's answer to a probe, between two cycles. The replica gets a step as for a timer, unless it can sleep on.
 func (s *Slot) Probed(clock *replica.Clock, site mesh.Site, status *replica.Status, sentAt mesh.Instant) {
 	s.protect(func() {
 		freshAt, asleep := s.replica.Reassure(clock, site, status, sentAt)
@@ -147,7 +147,7 @@ func (s *Slot) dueAt() mesh.Instant {
 	return s.timerAt
 }
 
-// Stop ends the replica, between two turns. The writes that it has already asked for are still made, but jobs that have not begun never will.
+// Stop ends the replica, between two cycles. The writes that it has already asked for are still made, but jobs that have not begun never will.
 func (s *Slot) Stop(why error) {
 	if !s.stopped.Load() {
 		s.stopped.Store(true)
@@ -159,8 +159,8 @@ func (s *Slot) Stop(why error) {
 // Writing reports whether the replica has a write that is not yet durable.
 func (s *Slot) Writing() bool { return s.committing || len(s.unwritten) > 0 }
 
-// Turn takes one turn, and returns how soon the next is due if no input comes.
-func (l *Loop) Turn() time.Duration {
+// Cycle runs one cycle, and returns how soon the next is due if no input comes.
+func (l *Loop) Cycle() time.Duration {
 	now := l.stepThoseDue()
 	l.commit()
 	for _, s := range l.steps {
@@ -185,16 +185,16 @@ func (l *Loop) Turn() time.Duration {
 }
 
 // stepThoseDue steps each replica once at most, and returns the time after that. Clients wait for the replicas that have input,
-// so those go first. The others then get half as long, so that new input soon has its turn and timers are never starved.
+// so those go first. The others then get half as long, so that new input soon has its step and timers are never starved.
 func (l *Loop) stepThoseDue() mesh.Instant {
 	began := l.env.Now()
-	now := l.goRound(&l.nextWoken, began, turnLength, func(s *Slot) bool { return s.woken })
+	now := l.goThrough(&l.nextWoken, began, cycleLength, func(s *Slot) bool { return s.woken })
 	isDue := func(s *Slot) bool { return !s.woken && s.dueAt() <= now && !slices.Contains(l.steps, s) }
-	return l.goRound(&l.nextTimed, now, max(leastForTimers, now.Sub(began)/2), isDue)
+	return l.goThrough(&l.nextTimed, now, max(leastForTimers, now.Sub(began)/2), isDue)
 }
 
-// goRound steps the replicas that are due, from where the last such round ended, until the limit has passed. It returns the time after that.
-func (l *Loop) goRound(next *int, began mesh.Instant, limit time.Duration, isDue func(*Slot) bool) mesh.Instant {
+// goThrough steps the replicas that are due, from where the last such round ended, until the limit has passed. It returns the time after that.
+func (l *Loop) goThrough(next *int, began mesh.Instant, limit time.Duration, isDue func(*Slot) bool) mesh.Instant {
 	now := began
 	for range len(l.slots) {
 		*next %= len(l.slots)

@@ -50,10 +50,10 @@ func (b *bench) note(format string, args ...any) {
 	b.record = append(b.record, fmt.Sprintf(format, args...))
 }
 
-// turn takes a turn, and checks all that has happened since the last.
-func (b *bench) turn(want string) time.Duration {
+// cycle runs a cycle, and checks all that has happened since the last.
+func (b *bench) cycle(want string) time.Duration {
 	b.t.Helper()
-	sleep := b.loop.Turn()
+	sleep := b.loop.Cycle()
 	if got := strings.Join(b.record, ", "); got != want {
 		b.t.Fatalf("got  %s\nwant %s", got, want)
 	}
@@ -79,7 +79,7 @@ func (b *bench) add(names ...string) (puppets []*puppet) {
 		p.slot = b.loop.Add(p, p)
 		puppets = append(puppets, p)
 	}
-	b.loop.Turn()
+	b.loop.Cycle()
 	b.record = nil
 	return puppets
 }
@@ -136,78 +136,78 @@ func sendAndAnswer(r *replica.Ready) {
 	r.Messages, r.Answers = make([]replica.Envelope, 1), make([]replica.Answer, 1)
 }
 
-func TestATurnMakesOneCommitAndOneBurst(t *testing.T) {
+func TestACycleMakesOneCommitAndOneBurst(t *testing.T) {
 	b := newBench(t)
 	p := b.add("a", "idle", "c")
 	for _, busy := range []*puppet{p[0], p[2]} {
 		busy.write(10)
 		busy.give(sendAndAnswer)
 	}
-	b.turn("step a, step c, commit a1+c1, send a, send c, answer a, answer c")
-	b.turn("")
+	b.cycle("step a, step c, commit a1+c1, send a, send c, answer a, answer c")
+	b.cycle("")
 	b.commits[0](nil)
-	b.turn("synced a1, synced c1, step a, step c")
+	b.cycle("synced a1, synced c1, step a, step c")
 }
 
 func TestWritesGatherWhileTheDiskIsBusy(t *testing.T) {
 	b := newBench(t)
 	p := b.add("a", "b")
 	p[0].write(10)
-	b.turn("step a, commit a1")
+	b.cycle("step a, commit a1")
 	p[0].write(10)
 	p[1].write(10)
 	p[1].give(sendAndAnswer)
-	b.turn("step a, step b, send b, answer b")
+	b.cycle("step a, step b, send b, answer b")
 	p[0].write(10)
-	b.turn("step a")
+	b.cycle("step a")
 	b.commits[0](nil)
-	b.turn("synced a1, step a, commit a2+a3+b1")
+	b.cycle("synced a1, step a, commit a2+a3+b1")
 	b.commits[1](nil)
-	b.turn("synced a3, synced b1, step a, step b")
+	b.cycle("synced a3, synced b1, step a, step b")
 }
 
 func TestALargeWriteDelaysOnlyItsOwnReplica(t *testing.T) {
 	b := newBench(t)
 	p := b.add("a", "b")
 	p[0].write(largeWrite)
-	b.turn("step a, commit a1")
+	b.cycle("step a, commit a1")
 	p[0].write(10)
 	p[1].write(10)
-	b.turn("step a, step b, commit b1")
+	b.cycle("step a, step b, commit b1")
 	b.commits[1](nil)
-	b.turn("synced b1, step b")
+	b.cycle("synced b1, step b")
 	b.commits[0](nil)
-	b.turn("synced a1, step a, commit a2")
+	b.cycle("synced a1, step a, commit a2")
 }
 
 func TestTheLoopSleepsUntilTheFirstTimer(t *testing.T) {
 	b := newBench(t)
 	p := b.add("a", "b")
 	p[1].give(func(r *replica.Ready) { r.Wake = 7 * time.Millisecond })
-	sleep := b.turn("step b")
+	sleep := b.cycle("step b")
 	if sleep != 7*time.Millisecond {
 		t.Fatalf("it sleeps for %v", sleep)
 	}
 	b.now = b.now.Add(sleep - 1)
-	b.turn("")
+	b.cycle("")
 	b.now++
-	b.turn("step b")
+	b.cycle("step b")
 }
 
 func TestSlowAndFloodedReplicasTakeTurnsWithTheRest(t *testing.T) {
 	b := newBench(t)
 	p := b.add("slow", "flooded", "quiet")
-	slow := func(*replica.Ready) { b.now = b.now.Add(turnLength) }
+	slow := func(*replica.Ready) { b.now = b.now.Add(cycleLength) }
 	p[0].give(slow, sendAndAnswer)
 	p[1].give(slices.Repeat([]func(*replica.Ready){func(*replica.Ready) {}}, inputsPerStep+1)...)
 	p[2].give(sendAndAnswer)
-	if sleep := b.turn("step slow, send slow, answer slow"); sleep != 0 {
+	if sleep := b.cycle("step slow, send slow, answer slow"); sleep != 0 {
 		t.Fatalf("it sleeps for %v with work left", sleep)
 	}
 	p[0].give(slow)
-	b.turn("step flooded, step quiet, step slow, send quiet, answer quiet")
-	b.turn("step flooded")
-	b.turn("")
+	b.cycle("step flooded, step quiet, step slow, send quiet, answer quiet")
+	b.cycle("step flooded")
+	b.cycle("")
 }
 
 func TestAFailureStopsOnlyItsReplica(t *testing.T) {
@@ -225,13 +225,13 @@ func TestAFailureStopsOnlyItsReplica(t *testing.T) {
 			p[0].write(10)
 			p[0].give(sendAndAnswer, c.input)
 			p[1].write(10)
-			b.turn("stopped a, step b, commit b1, released a")
+			b.cycle("stopped a, step b, commit b1, released a")
 			if !errors.Is(p[0].why, c.want) {
 				t.Errorf("it stopped with %v", p[0].why)
 			}
 			p[0].give(sendAndAnswer)
 			b.commits[0](nil)
-			b.turn("synced b1, step b")
+			b.cycle("synced b1, step b")
 		})
 	}
 }
@@ -241,22 +241,22 @@ func TestAPanicInAJobStopsOnlyItsReplica(t *testing.T) {
 	p := b.add("a", "b")
 	p[0].give(func(r *replica.Ready) { r.Jobs = []job.Job{{Run: func() job.Result { panic("a bug") }}} })
 	p[1].give(func(r *replica.Ready) { r.Jobs = []job.Job{{Run: func() job.Result { return job.Result{} }}} })
-	b.turn("step a, step b")
+	b.cycle("step a, step b")
 	b.jobs[0]()
 	b.jobs[1]()
-	b.turn("stopped a, finish b, step b, released a")
+	b.cycle("stopped a, finish b, step b, released a")
 }
 
 func TestNoWriteFollowsOneThatFailed(t *testing.T) {
 	b := newBench(t)
 	p := b.add("a", "b")
 	p[0].write(10)
-	b.turn("step a, commit a1")
+	b.cycle("step a, commit a1")
 	p[0].write(10)
 	p[1].write(10)
-	b.turn("step a, step b")
+	b.cycle("step a, step b")
 	b.commits[0](errors.New("the disk is full"))
-	b.turn("stopped a, commit b1, released a")
+	b.cycle("stopped a, commit b1, released a")
 }
 
 func TestAStoppedReplicaHoldsTheDiskUntilItsWritesAndJobsEnd(t *testing.T) {
@@ -266,38 +266,38 @@ func TestAStoppedReplicaHoldsTheDiskUntilItsWritesAndJobsEnd(t *testing.T) {
 	a.give(func(r *replica.Ready) {
 		r.Jobs = []job.Job{{Run: func() job.Result { t.Error("the job began after the stop"); return job.Result{} }}}
 	})
-	b.turn("step a, commit a1")
+	b.cycle("step a, commit a1")
 	a.write(10)
-	b.turn("step a")
+	b.cycle("step a")
 	a.slot.Stop(ErrStopped)
-	b.turn("stopped a")
+	b.cycle("stopped a")
 	b.commits[0](nil)
-	b.turn("commit a2")
+	b.cycle("commit a2")
 	b.commits[1](nil)
-	b.turn("")
+	b.cycle("")
 	b.jobs[0]()
-	b.turn("released a")
+	b.cycle("released a")
 }
 
 func TestAnAnswerToAProbeStepsOnlyThoseAwake(t *testing.T) {
 	b := newBench(t)
 	p := b.add("a", "b")
 	p[0].give(func(r *replica.Ready) { r.Asleep = true })
-	b.turn("step a")
+	b.cycle("step a")
 	for _, each := range p {
 		each.slot.Probed(new(b.Clock()), 1, new(replica.Status), 7)
 	}
-	b.turn("a fresh at 7, b probed, step b")
+	b.cycle("a fresh at 7, b probed, step b")
 }
 
 func TestInputGoesBeforeTimersAndDoesNotStarveThem(t *testing.T) {
 	b := newBench(t)
 	p := b.add("a", "b", "busy")
 	b.now = b.now.Add(time.Second)
-	slow := func(*replica.Ready) { b.now = b.now.Add(turnLength) }
+	slow := func(*replica.Ready) { b.now = b.now.Add(cycleLength) }
 	p[0].inputs = append(p[0].inputs, slow) // for the step that its timer brings
 	p[2].give(slow)
-	b.turn("step busy, step a")
+	b.cycle("step busy, step a")
 	p[2].give(slow)
-	b.turn("step busy, step b")
+	b.cycle("step busy, step b")
 }

@@ -21,7 +21,7 @@ var (
 		Help:    "How long a commit of the replicas' writes took to become durable. An acknowledgement waits for one at each of two sites.",
 		Buckets: []float64{.0005, .001, .002, .005, .01, .02, .05, .2, 1},
 	})
-	turnSeconds = promauto.NewHistogram(prometheus.HistogramOpts{
+	cycleSeconds = promauto.NewHistogram(prometheus.HistogramOpts{
 		Name:    "quillmesh_loop_turn_seconds",
 		Help:    "How long a turn of the node's loop took. All of the node's shards wait for it.",
 		Buckets: []float64{.0001, .001, .005, .02, .1, .5, 2},
@@ -47,7 +47,7 @@ type Runner struct {
 	closed   chan struct{}
 
 	mu     sync.Mutex
-	events []func() // to be called before the next turn
+	events []func() // to be called before the next cycle
 }
 
 // NewRunner starts a loop with no replicas. The messages that wait for them are counted in a share.
@@ -67,7 +67,7 @@ func (r *Runner) Close() {
 // BetweenTurns has f called on the loop's goroutine, which shows that the loop is not stuck.
 func (r *Runner) BetweenTurns(f func()) { r.post(f) }
 
-// post has an event called on the loop's goroutine, between two turns.
+// post has an event called on the loop's goroutine, between two cycles.
 func (r *Runner) post(event func()) {
 	r.mu.Lock()
 	r.events = append(r.events, event)
@@ -100,8 +100,8 @@ func (r *Runner) run() {
 			event()
 		}
 		clear(events)
-		sleep := r.loop.Turn()
-		turnSeconds.Observe(time.Since(began).Seconds())
+		sleep := r.loop.Cycle()
+		cycleSeconds.Observe(time.Since(began).Seconds())
 
 		// Moving a timer may wake another thread, so it is only ever brought forward.
 		due := time.Now().Add(sleep)

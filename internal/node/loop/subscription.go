@@ -19,7 +19,7 @@ type Subscription struct {
 
 	mu     sync.Mutex
 	edits  []feed.Edit
-	head   feed.Mark
+	head   feed.Position
 	broken bool
 	// While the document's edits wait to be merged, it is less fresh than its shard.
 	lags    bool
@@ -29,7 +29,7 @@ type Subscription struct {
 // Drawn is what a subscription had gathered.
 type Drawn struct {
 	Edits   []feed.Edit
-	Head    feed.Mark
+	Head    feed.Position
 	FreshAt mesh.Instant // of Head
 }
 
@@ -42,7 +42,7 @@ func (h *Host) Subscribe(ctx context.Context, doc string) (*Subscription, Drawn,
 		s.Close()
 		return nil, Drawn{}, err
 	}
-	return s, Drawn{Head: feed.Mark{Vector: a.Reading.At, Version: a.Version}, FreshAt: a.FreshAt}, nil
+	return s, Drawn{Head: feed.Position{Vector: a.Reading.At, Version: a.Version}, FreshAt: a.FreshAt}, nil
 }
 
 // Wake is signalled when there may be something to draw.
@@ -89,7 +89,7 @@ func (o *owner) attach(s *Subscription, a *replica.Answer) {
 	if earlier := o.subscriptions[s.doc]; earlier != nil {
 		earlier.interrupt()
 	}
-	s.head, o.subscriptions[s.doc] = feed.Mark{Vector: a.Reading.At, Version: a.Version}, s
+	s.head, o.subscriptions[s.doc] = feed.Position{Vector: a.Reading.At, Version: a.Version}, s
 	s.lags, s.freshAt, o.lagging = true, a.FreshAt, append(o.lagging, s) // until the next step says otherwise
 }
 
@@ -138,7 +138,7 @@ func (s *Subscription) gather(change *replica.Change) {
 	for _, e := range change.Edits {
 		s.edits = append(s.edits, feed.Edit{ID: e.ID, Author: e.Author, Change: text.Change{Patches: e.Patches, Overlap: e.Overlap, PinKinds: e.PinKinds, SetsValues: e.SetsValues}})
 	}
-	s.head = feed.Mark{Vector: change.At, Version: change.Version}
+	s.head = feed.Position{Vector: change.At, Version: change.Version}
 	s.mu.Unlock()
 	signal(s.wake)
 }

@@ -78,11 +78,11 @@ func (c *conn) writeAll(h hello) {
 	defer c.socket.Close()
 	var f framer
 	var batch []byte
-	var turn time.Time
+	var nextWrite time.Time
 	for out := h.encode(&f); ; <-c.wake {
 		if pause := c.pause(); pause > 0 {
-			alarm.SleepUntil(turn)
-			turn = time.Now().Add(pause)
+			alarm.SleepUntil(nextWrite)
+			nextWrite = time.Now().Add(pause)
 		}
 		c.mu.Lock()
 		batch, c.queue = c.queue, batch[:0]

@@ -20,11 +20,13 @@ const (
 
 // Load is how busy a shard is. All sites apply the same entries, so any of its hosts may say.
 type Load struct {
-	Turn  uint64
-	Units int
+	Generation uint64
+	Units      int
 }
 
-func (l Load) beats(m Load) bool { return l.Turn > m.Turn || l.Turn == m.Turn && l.Units > m.Units }
+func (l Load) beats(m Load) bool {
+	return l.Generation > m.Generation || l.Generation == m.Generation && l.Units > m.Units
+}
 
 func (t *Table) weight(shard mesh.Shard) int { return 1 + t.Loads[shard].Units/shardUnits }
 
@@ -69,9 +71,9 @@ func (m *Meter) Read(t *Table, shard mesh.Shard, now mesh.Instant, applied uint6
 	least, most := slices.Min(m.rates[max(0, len(m.rates)-riseAfter):]), slices.Max(m.rates)
 	switch {
 	case len(m.rates) >= riseAfter && int(least) > load.Units:
-		*load = Load{load.Turn + 1, int(least)}
+		*load = Load{load.Generation + 1, int(least)}
 	case len(m.rates) == fallAfter && 2*most < float64(load.Units):
-		*load = Load{load.Turn + 1, int(most)}
+		*load = Load{load.Generation + 1, int(most)}
 	}
 }
 

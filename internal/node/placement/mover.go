@@ -22,7 +22,7 @@ const (
 type RemoteHost struct {
 	Asked   mesh.Instant // it spoke after this; zero if it has said nothing lately
 	Sound   bool         // its replica has installed a view with the others since it started, and is a full copy
-	Covers  bool         // it is sound, and has retired the third site with this one, so it holds all that was acknowledged; and enough nodes are up to witness a takeover
+	Covers  bool         // it is sound, and has retired the third site with this one, so it holds all that was acknowledged; and enough nodes are up to attest a takeover
 	Learned bool         // a learner on this node has that retirement on its disk
 	Leaving bool         // it is about to hand its replica to a neighbour
 	Misses  bool         // it does not hear this site's replica, or misses the work of one whose host falters

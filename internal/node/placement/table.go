@@ -38,11 +38,13 @@ func (s Set) Each() iter.Seq[mesh.Shard] {
 
 // Claim gives a site's replica of a shard to a node. The zero Claim gives it to nobody.
 type Claim struct {
-	Turn uint64
-	Node string
+	Generation uint64
+	Node       string
 }
 
-func (c Claim) beats(d Claim) bool { return c.Turn > d.Turn || c.Turn == d.Turn && c.Node > d.Node }
+func (c Claim) beats(d Claim) bool {
+	return c.Generation > d.Generation || c.Generation == d.Generation && c.Node > d.Node
+}
 
 // Table is what a node knows of the whole cluster's placement. It only grows, so tables merge in any order.
 type Table struct {
@@ -69,12 +71,12 @@ func (t *Table) Hosted(site mesh.Site, node string) (hosted Set) {
 
 // Give outbids every claim to a site's replica that the table knows of.
 func (t *Table) Give(site mesh.Site, shard mesh.Shard, node string) {
-	t.Claims[site][shard] = Claim{t.Claims[site][shard].Turn + 1, node}
+	t.Claims[site][shard] = Claim{t.Claims[site][shard].Generation + 1, node}
 }
 
-// Renew raises a claim to at least the given turn, and leaves it with its node.
-func (t *Table) Renew(site mesh.Site, shard mesh.Shard, turn uint64) {
-	t.Claims[site][shard].Turn = max(t.Claims[site][shard].Turn, turn)
+// Renew raises a claim to at least the given generation, and leaves it with its node.
+func (t *Table) Renew(site mesh.Site, shard mesh.Shard, generation uint64) {
+	t.Claims[site][shard].Generation = max(t.Claims[site][shard].Generation, generation)
 }
 
 // mostUnseenMoves is far more than a shard can make while its host goes on working. Renewals are further apart, since they count milliseconds.
@@ -83,9 +85,9 @@ const mostUnseenMoves = 1000
 // Defend outbids a claim that has been merged in, if a renewal has raised it above that of a host which still works.
 // That renewal is from a time that a restore has given up, under clocks that were further on.
 func (t *Table) Defend(site mesh.Site, shard mesh.Shard, working Claim) {
-	if t.Claims[site][shard].Turn > working.Turn+mostUnseenMoves {
+	if t.Claims[site][shard].Generation > working.Generation+mostUnseenMoves {
 		t.Give(site, shard, working.Node)
-		t.Claims[site][shard].Turn += mostUnseenMoves // Another disk of that time may know of later moves.
+		t.Claims[site][shard].Generation += mostUnseenMoves // Another disk of that time may know of later moves.
 	}
 }
 
@@ -125,12 +127,12 @@ func (t *Table) Digest() uint64 {
 	w.Fixed64(t.ClusterID)
 	for site := range t.Claims {
 		for _, claim := range t.Claims[site] {
-			w.Uint(claim.Turn)
+			w.Uint(claim.Generation)
 			w.Text(claim.Node)
 		}
 	}
 	for _, load := range t.Loads {
-		w.Uint(load.Turn)
+		w.Uint(load.Generation)
 		w.Uint(uint64(load.Units))
 	}
 	return crc64.Checksum(w, digests)
@@ -142,13 +144,13 @@ func (t *Table) Encode() []byte {
 	for site := range t.Claims {
 		for shard, claim := range t.Claims[site] {
 			if claim != (Claim{}) {
-				m.Claims = append(m.Claims, &pb.PlacementTable_Claim{Site: uint32(site), Shard: uint32(shard), Turn: claim.Turn, Node: []byte(claim.Node)})
+				m.Claims = append(m.Claims, &pb.PlacementTable_Claim{Site: uint32(site), Shard: uint32(shard), Generation: claim.Generation, Node: []byte(claim.Node)})
 			}
 		}
 	}
 	for shard, load := range t.Loads {
 		if load != (Load{}) {
-			m.Loads = append(m.Loads, &pb.PlacementTable_Load{Shard: uint32(shard), Turn: load.Turn, Units: uint64(load.Units)})
+			m.Loads = append(m.Loads, &pb.PlacementTable_Load{Shard: uint32(shard), Generation: load.Generation, Units: uint64(load.Units)})
 		}
 	}
 	return pb.Encode(m)
@@ -160,16 +162,16 @@ func Decode(b []byte) (*Table, error) {
 	if err := proto.Unmarshal(b, &m); err != nil {
 		return nil, err
 	}
-	const maxTurn = 1 << 62
+	const maxGeneration = 1 << 62
 	var check pb.Checker
 	t := &Table{Founded: Set(m.Founded), ClusterID: m.ClusterId}
 	for _, claim := range m.Claims {
 		site, shard := check.Site(claim.Site), check.Below(uint64(claim.Shard), mesh.Shards)
-		t.Claims[site][shard] = Claim{check.Below(claim.Turn, maxTurn), string(claim.Node)}
+		t.Claims[site][shard] = Claim{check.Below(claim.Generation, maxGeneration), string(claim.Node)}
 	}
 	for _, load := range m.Loads {
 		shard := check.Below(uint64(load.Shard), mesh.Shards)
-		t.Loads[shard] = Load{check.Below(load.Turn, maxTurn), int(check.Below(load.Units, maxUnits+1))}
+		t.Loads[shard] = Load{check.Below(load.Generation, maxGeneration), int(check.Below(load.Units, maxUnits+1))}
 	}
 	return t, check.Err()
 }

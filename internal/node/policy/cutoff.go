@@ -11,7 +11,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/identity/auth"
 )
 
-// A witness may add a record and be cut off before anybody hears of it. Its maker could then be shut out, the list be searched
+// An approver may add a record and be cut off before anybody hears of it. Its maker could then be shut out, the list be searched
 // for what to undo, and the record appear at the heal. So a wall or a revocation is confirmed only with a cutoff:
 // a record that lists what those whom it shuts out had made by then. All else that they made is void, at any node and for ever.
 //

@@ -37,7 +37,7 @@ func loneList(t *testing.T) *List {
 	return l
 }
 
-func TestAWitnessDoesNotDecodeALargeWallThatItHas(t *testing.T) {
+func TestAnApproverDoesNotDecodeALargeWallThatItHas(t *testing.T) {
 	l, r := loneList(t), largeWall(t, 0)
 	l.Hear("b1", offerMessage(r))
 	ask := askMessage(mustEncode(t, content{Proposal: &proposal{access.Caller{ID: "root", Name: "root"}, r.encoded}}))

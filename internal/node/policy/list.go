@@ -13,7 +13,7 @@
 //     It honours no credential until that is after its start, and allows no change unless it is recent.
 //     Until then, what shuts someone out is only proposed (proposal.go).
 //
-// Two more keep its changes in order: only another site adds a caller's change (witness.go), and only if nothing has overtaken it (versions.go).
+// Two more keep its changes in order: only another site adds a caller's change (approver.go), and only if nothing has overtaken it (versions.go).
 // What has not been confirmed by the time that its maker is shut out is void (cutoff.go).
 // The list also says whether the whole cluster was restored from a backup, and has yet to be reopened (restores.go).
 // Lists that have been through different restores are not merged (lineage.go).

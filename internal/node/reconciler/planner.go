@@ -167,7 +167,7 @@ func (p *planner) remoteHosts(shard mesh.Shard, layout *directory.Layout, now me
 			misses := !report.Hears.Has(p.site) || p.inputs.Faltering.Has(shard) && report.Misses.Has(p.site)
 			remoteHosts[i] = placement.RemoteHost{
 				Asked: report.Asked, Sound: report.Sound && !report.Failing,
-				Covers: report.CoversFor(p.site) && p.directory.HearsWitnesses(site, now), Learned: p.learnersState(shard).Knows(&report.State.HardState),
+				Covers: report.CoversFor(p.site) && p.directory.HearsAttesters(site, now), Learned: p.learnersState(shard).Knows(&report.State.HardState),
 				Leaving: report.Leaving, Misses: misses, Retired: report.Retired && !report.Members.Has(p.site), Needs: !independent,
 			}
 		}

@@ -5,8 +5,8 @@ import "time"
 // A link between sites that works, but lags, would keep both ends stale for as long as that lasts. So its messages go by the third site,
 // if neither of that one's links lags. The link still counts as direct, since nothing on it is lost.
 
-// laggingMark goes before a name in an advertisement, to say that the link to that node lags. No name begins with it.
-const laggingMark = "/"
+// laggingPrefix goes before a name in an advertisement, to say that the link to that node lags. No name begins with it.
+const laggingPrefix = "/"
 
 // Bypass is the link to the node that relays for a direct link while that lags, or nil.
 func (l *Link) Bypass() *Link { return l.bypass }
@@ -29,7 +29,7 @@ func (l *Link) chooseBypass(now time.Duration) *Link {
 	}
 	able := func(r *Link) bool {
 		isThird := r != nil && SiteOf(r.name) != here && SiteOf(r.name) != there
-		return isThird && !r.removed && r.sound && r.best.reaches[l.name] && !r.best.reaches[laggingMark+l.name]
+		return isThird && !r.removed && r.sound && r.best.reaches[l.name] && !r.best.reaches[laggingPrefix+l.name]
 	}
 	for _, r := range append([]*Link{l.bypass, l.via}, l.router.links...) {
 		if able(r) {

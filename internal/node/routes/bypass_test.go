@@ -33,7 +33,7 @@ func TestALinkThatLagsIsRoutedRoundWhileThatIsQuicker(t *testing.T) {
 	}{
 		{"one late heartbeat", quick, slow, measureEvery, []string{"c/1"}, c},
 		{"a lasting lag", quick, slow, LaggingFrom, []string{"c/1"}, b},
-		{"the relay's way on lags too", quick, slow, Tick, []string{"c/1", laggingMark + "c/1"}, c},
+		{"the relay's way on lags too", quick, slow, Tick, []string{"c/1", laggingPrefix + "c/1"}, c},
 		{"the relay has no way on", quick, slow, Tick, nil, c},
 		{"the way to the relay lags too", slow, slow, Tick, []string{"c/1"}, c},
 		{"the relay is well again", quick, slow, Tick, []string{"c/1"}, b},
@@ -52,7 +52,7 @@ func TestALinkThatLagsIsRoutedRoundWhileThatIsQuicker(t *testing.T) {
 			t.Errorf("%s: messages do not go to %s", step.name, step.want.name)
 		}
 		if now += Tick; step.lasts > Tick {
-			if r.Review(now); !slices.Contains(r.advertised, laggingMark+"c/1") {
+			if r.Review(now); !slices.Contains(r.advertised, laggingPrefix+"c/1") {
 				t.Errorf("%s: it advertises %q", step.name, r.advertised)
 			}
 		}

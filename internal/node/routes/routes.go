@@ -85,7 +85,7 @@ func (r *Router) advertise(now time.Duration) {
 			r.advertised = append(r.advertised, l.name)
 		}
 		if l.lags() {
-			r.advertised = append(r.advertised, laggingMark+l.name)
+			r.advertised = append(r.advertised, laggingPrefix+l.name)
 		}
 	}
 	r.edition++

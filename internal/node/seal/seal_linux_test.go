@@ -35,7 +35,7 @@ type process struct {
 
 const shard = mesh.Shards - 1
 
-var kept = view.Seal{Incarnation: 7, Installed: view.Ballot{Round: 3, Mark: 4}, Voted: mesh.Vector{1, 2, 3}, Serial: 9}
+var kept = view.Seal{Incarnation: 7, Installed: view.Ballot{Round: 3, Digest: 4}, Voted: mesh.Vector{1, 2, 3}, Serial: 9}
 
 func newDir(t *testing.T) string {
 	dir := filepath.Join(t.TempDir(), "data")
@@ -269,7 +269,7 @@ func TestSealsDoNotPileUpWhereDataDirectoriesComeAndGo(t *testing.T) {
 
 func TestTheLargestSealFitsItsPlace(t *testing.T) {
 	const most = math.MaxUint64
-	ballot, vector := view.Ballot{Round: most, Mark: most}, mesh.Vector{most, most, most}
+	ballot, vector := view.Ballot{Round: most, Digest: most}, mesh.Vector{most, most, most}
 	var w wire.Writer
 	(&view.Seal{Installed: ballot, Voted: vector, Committed: vector, CommittedIn: ballot, Serial: most, Decided: most}).Write(&w)
 	if len(w) > view.SealBytes {

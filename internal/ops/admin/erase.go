@@ -21,7 +21,7 @@ type Erasure = replica.Erase
 func (o *Ops) Erase(ctx context.Context, erasure Erasure) error {
 	doc, fence := erasure.Doc, erasure.Fence
 	if len(fence.IfMatch) == 0 {
-		owner, _, _ := strings.Cut(doc, mesh.VersionMark)
+		owner, _, _ := strings.Cut(doc, mesh.VersionSeparator)
 		// A document that is not found may be one that an earlier attempt has erased.
 		if err := o.implyVersion(ctx, &fence, owner, setting.LegalHold); err != nil && !problem.Has(err, problem.NoSuchDocument) {
 			return err

@@ -46,7 +46,7 @@ func (r *Request) FirstDue() time.Time {
 	return r.due
 }
 
-// Deadline bounds a wait that is no operation, such as one for a turn.
+// Deadline bounds a wait that is no operation, such as one for a slot.
 func (r *Request) Deadline() (context.Context, context.CancelFunc) {
 	return context.WithDeadline(r.Context, r.Due())
 }

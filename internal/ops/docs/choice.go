@@ -31,8 +31,8 @@ func (o *Ops) WithReading(ctx context.Context, q Choice, work func(context.Conte
 		return Text{}, node.InTime(err)
 	}
 	defer a.Reading.Text.Release()
-	endTurn, err := o.work.TakeTurn(ctx, q.Caller)
-	defer endTurn()
+	freeSlot, err := o.work.TakeSlot(ctx, q.Caller)
+	defer freeSlot()
 	if err == nil {
 		err = contained(q.Doc, func() error { return work(ctx, a.Reading) })
 	}

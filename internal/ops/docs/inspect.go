@@ -60,11 +60,11 @@ func (o *Ops) inspectHere(ctx context.Context, q Inspection) (Inspected, error) 
 	defer a.Reading.Text.Release()
 	reader := a.Reading.Text.Reader(a.Reading.At)
 	result := Inspected{Of: Text{Length: reader.Len(), Version: a.Version, AsOf: o.node.TimeOf(a.FreshAt)}}
-	endTurn := func() {}
-	defer func() { endTurn() }()
+	freeSlot := func() {}
+	defer func() { freeSlot() }()
 	source := clause.Source{Doc: q.Doc, Version: a.Version}
 	result.Answer, err = clause.Ask(reader, a.Reading.Open(), o.searches.Narrow(source, q.Question), func() (err error) {
-		endTurn, err = o.work.TakeTurn(ctx, q.Caller)
+		freeSlot, err = o.work.TakeSlot(ctx, q.Caller)
 		return err
 	})
 	if err == nil {

@@ -8,7 +8,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/ops/heavy"
 	"quillmesh.dev/quillmesh/internal/ops/tokens"
-	"quillmesh.dev/quillmesh/internal/turns"
+	"quillmesh.dev/quillmesh/internal/slots"
 )
 
 // Ops carries out this package's operations at one node.
@@ -20,12 +20,12 @@ type Ops struct {
 	texts, passedTexts texts
 	loans              loans
 	searches           clause.Memo
-	searchers          turns.Turnstile
+	searchers          slots.Turnstile
 	insertions         *lru.Cache // see importedInsertions
 }
 
 func New(n *node.Runtime, work *heavy.Work, t *tokens.Ops) *Ops {
-	o := &Ops{node: n, work: work, tokens: t, searches: clause.NewMemo(), searchers: turns.NewTurnstile(), loans: loans{read: methodRead}}
+	o := &Ops{node: n, work: work, tokens: t, searches: clause.NewMemo(), searchers: slots.NewTurnstile(), loans: loans{read: methodRead}}
 	o.insertions, _ = lru.New(rememberedImports) // It fails only for a size of 0.
 	n.Attach(o)
 	return o

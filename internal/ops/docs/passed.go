@@ -16,8 +16,8 @@ func (o *Ops) fetch(ctx context.Context, read Read) (Text, error) {
 	}
 	came, last := time.Now(), o.passedTexts.of(read.Doc)
 	select {
-	case last.turn <- struct{}{}:
-		defer func() { <-last.turn }()
+	case last.slot <- struct{}{}:
+		defer func() { <-last.slot }()
 	case <-ctx.Done():
 		return Text{}, node.InTime(ctx.Err())
 	}

@@ -22,7 +22,7 @@ type texts struct {
 }
 
 type rendered struct {
-	turn     chan struct{} // held for the rest
+	slot     chan struct{} // held for the rest
 	timeline document.Timeline
 	vector   mesh.Vector
 	text     Text
@@ -34,11 +34,11 @@ type rendered struct {
 func (ts *texts) whole(ctx context.Context, o *Ops, doc string, a loop.Answer) (t Text, err error) {
 	r := ts.of(doc)
 	select {
-	case r.turn <- struct{}{}:
+	case r.slot <- struct{}{}:
 	default:
 		freshAt := a.FreshAt
 		select {
-		case r.turn <- struct{}{}:
+		case r.slot <- struct{}{}:
 		case <-ctx.Done():
 			return Text{}, ctx.Err()
 		}
@@ -51,7 +51,7 @@ func (ts *texts) whole(ctx context.Context, o *Ops, doc string, a loop.Answer) (
 			}
 		}
 	}
-	defer func() { <-r.turn }()
+	defer func() { <-r.slot }()
 	if err != nil {
 		return Text{}, err
 	}
@@ -83,7 +83,7 @@ func (ts *texts) of(doc string) *rendered {
 	if ts.byDoc == nil {
 		ts.byDoc = map[string]*rendered{}
 	}
-	ts.byDoc[doc] = &rendered{turn: make(chan struct{}, 1), expiry: time.AfterFunc(keepText, func() {
+	ts.byDoc[doc] = &rendered{slot: make(chan struct{}, 1), expiry: time.AfterFunc(keepText, func() {
 		ts.mu.Lock()
 		defer ts.mu.Unlock()
 		delete(ts.byDoc, doc)

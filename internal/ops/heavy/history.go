@@ -24,8 +24,8 @@ var (
 func (h *Work) WithHistory(ctx context.Context, caller string, request replica.History, work func(context.Context, *service.Past, *history.Reader) error) (asOf time.Time, err error) {
 	ctx, cancel := context.WithTimeout(memory.WithOwner(ctx, caller), node.ReadWithin)
 	defer cancel()
-	endTurn, err := h.TakeTurn(ctx, caller)
-	defer endTurn()
+	freeSlot, err := h.TakeSlot(ctx, caller)
+	defer freeSlot()
 	if err != nil {
 		return asOf, err
 	}
@@ -43,7 +43,7 @@ func (h *Work) WithHistory(ctx context.Context, caller string, request replica.H
 	borrowed := h.Loan(caller)
 	defer borrowed.Repay()
 	r.AskBeforeReading(func(bytes int) error {
-		if bytes <= PageBytes { // The caller's turns bound these.
+		if bytes <= PageBytes { // The caller's slots bound these.
 			return nil
 		}
 		return borrowed.CoverWords(bytes)

@@ -14,11 +14,11 @@ import (
 	"quillmesh.dev/quillmesh/internal/node/feed"
 	"quillmesh.dev/quillmesh/internal/node/memory"
 	"quillmesh.dev/quillmesh/internal/problem"
-	"quillmesh.dev/quillmesh/internal/turns"
+	"quillmesh.dev/quillmesh/internal/slots"
 )
 
 // HeaviestListings may work in more memory than other readers would ever leave free. They set aside only some, and so run one at a time.
-var HeaviestListings = cores{turns.NewFairQueue(1)}
+var HeaviestListings = cores{slots.NewFairQueue(1)}
 
 // PageBytes is about the most text in a page, beyond its first item.
 const PageBytes = 1 << 20
@@ -36,16 +36,16 @@ const (
 	SmallText = 64 << 10
 )
 
-// cores is the turns at some kind of long work, which the owners of requests share fairly.
-type cores struct{ queue *turns.FairQueue }
+// cores is the slots at some kind of long work, which the owners of requests share fairly.
+type cores struct{ queue *slots.FairQueue }
 
 // Large reads keep to a quarter of the cores, and leave the rest to edits. An old version can take minutes, so those have a quarter of their own.
 var Renderers, Replayers = quarterOfCores(), quarterOfCores()
 
-func quarterOfCores() cores { return cores{turns.NewFairQueue(max(1, runtime.GOMAXPROCS(0)/4))} }
+func quarterOfCores() cores { return cores{slots.NewFairQueue(max(1, runtime.GOMAXPROCS(0)/4))} }
 
-// InTurn does work that goes through so many code points of a text.
-func (c cores) InTurn(ctx context.Context, length int, work func()) error {
+// InSlot does work that goes through so many code points of a text.
+func (c cores) InSlot(ctx context.Context, length int, work func()) error {
 	if length <= SmallText {
 		work()
 		return nil
@@ -56,7 +56,7 @@ func (c cores) InTurn(ctx context.Context, length int, work func()) error {
 	})
 }
 
-// Rendering makes a large answer in its turn, and counts it against the request's owner for as long as anything holds it.
+// Rendering makes a large answer in its slot, and counts it against the request's owner for as long as anything holds it.
 // The length is in code points, and mostBytes is about the most that the answer can take.
 func (h *Work) Rendering(ctx context.Context, length, mostBytes int, render func() []memory.Piece) error {
 	return h.RenderingOn(ctx, Renderers, length, mostBytes, render)
@@ -88,7 +88,7 @@ func (h *Work) RenderingOn(ctx context.Context, c cores, length, mostBytes int, 
 	}
 	// Answers that have been sent still count until they are collected. A collection that is under way may miss some.
 	for range 3 {
-		err := c.InTurn(ctx, length, renderIfRoom)
+		err := c.InSlot(ctx, length, renderIfRoom)
 		if err != nil || rendered {
 			return err
 		}

@@ -8,25 +8,25 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/problem"
-	"quillmesh.dev/quillmesh/internal/turns"
+	"quillmesh.dev/quillmesh/internal/slots"
 )
 
 // Work is the heavy work of one node.
 type Work struct {
 	node  *node.Runtime
-	turns *turns.PerCaller
+	slots *slots.PerCaller
 }
 
 // New keeps each caller's heavy work to a quarter of the cores.
 func New(n *node.Runtime) *Work {
-	return &Work{n, turns.NewPerCaller(max(1, runtime.GOMAXPROCS(0)/4))}
+	return &Work{n, slots.NewPerCaller(max(1, runtime.GOMAXPROCS(0)/4))}
 }
 
 var errInspectionsQueued = problem.New(problem.Overloaded, "you have too many large searches or outlines under way: search for rarer words, give a range, or try again shortly")
 
-// TakeTurn waits until a caller may do more heavy work. After an error, end does nothing.
-func (h *Work) TakeTurn(ctx context.Context, caller string) (end func(), err error) {
-	end, err = h.turns.Take(ctx, caller)
+// TakeSlot waits until a caller may do more heavy work. After an error, end does nothing.
+func (h *Work) TakeSlot(ctx context.Context, caller string) (end func(), err error) {
+	end, err = h.slots.Take(ctx, caller)
 	if err != nil {
 		return end, errInspectionsQueued
 	}

@@ -111,8 +111,8 @@ func (o *Ops) WithReading(ctx context.Context, q docs.Choice, work func(context.
 	if err != nil {
 		return t, err
 	}
-	endTurn, err := o.work.TakeTurn(ctx, q.Caller)
-	defer endTurn()
+	freeSlot, err := o.work.TakeSlot(ctx, q.Caller)
+	defer freeSlot()
 	if err == nil {
 		err = work(memory.WithHeld(ctx, old.Pieces()), &replica.Reading{Text: old.whole, At: old.at})
 	}

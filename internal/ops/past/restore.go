@@ -62,12 +62,12 @@ func (o *Ops) recallRestoreOfFormat8(ctx context.Context, r Restoration, refusal
 		texts = append(texts, t.Text)
 	}
 	for _, share := range []float64{1, 0} {
-		endTurn, err := o.work.TakeTurn(ctx, r.Caller)
+		freeSlot, err := o.work.TakeSlot(ctx, r.Caller)
 		if err != nil {
 			return docs.Ack{}, err
 		}
 		edit.Patches = patchesBetween(texts[0], texts[1], share)
-		endTurn()
+		freeSlot()
 		if len(edit.Patches) == 0 {
 			edit.Patches = []docs.Patch{{}}
 		}
@@ -136,8 +136,8 @@ func (o *Ops) planRestore(ctx context.Context, r Restoration, edit *docs.Edit) e
 	if err != nil {
 		return err
 	}
-	endTurn, err := o.work.TakeTurn(ctx, r.Caller)
-	defer endTurn()
+	freeSlot, err := o.work.TakeSlot(ctx, r.Caller)
+	defer freeSlot()
 	if err == nil {
 		edit.Patches = patchesBetween(now.Text, then.text.Text, 1)
 	}

@@ -83,13 +83,13 @@ func (o *Ops) askOnce(ctx context.Context, d Decision, began time.Time) (_ Decid
 
 // listForVerdict finds the suggestions under a decision's ID, and asks the history what an accept needs to know and the text does not.
 func (o *Ops) listForVerdict(ctx context.Context, d Decision) (listed []*review.Suggestion, version string, err error) {
-	var noTurn error
+	var noSlot error
 	var accepts, conflictsOnBase bool
 	list := func(t review.Text) bool {
-		listed, noTurn = o.namedInTurn(ctx, t, d)
+		listed, noSlot = o.namedInSlot(ctx, t, d)
 		accepts = d.Verdict == review.Accepted && len(listed) == 1 && !listed[0].Outdated
 		conflictsOnBase = accepts && t.ConflictsOnBase(listed[0])
-		return len(listed) > 0 || noTurn != nil
+		return len(listed) > 0 || noSlot != nil
 	}
 	version, err = o.find(ctx, d.Doc, errNoSuggestion, list)
 	if err == nil && d.Verdict == review.Accepted && len(listed) == 1 && listed[0].Outdated {
@@ -104,7 +104,7 @@ func (o *Ops) listForVerdict(ctx context.Context, d Decision) (listed []*review.
 	if err == nil && accepts && listed[0].LacksLookouts() {
 		err = o.findMeetings(ctx, d, listed[0], conflictsOnBase)
 	}
-	return listed, version, cmp.Or(noTurn, err)
+	return listed, version, cmp.Or(noSlot, err)
 }
 
 func (o *Ops) askForVerdict(ctx context.Context, d Decision, began time.Time) (Decided, error) {
@@ -152,14 +152,14 @@ func (o *Ops) HasGivenUpIDs(ctx context.Context, doc, suggestion string) (bool, 
 	return a.IDsGivenUp, err
 }
 
-// namedInTurn is heavy work of the reviewer's, since it copies the words of each suggestion that it finds. Those with no name take no turns.
-func (o *Ops) namedInTurn(ctx context.Context, t review.Text, d Decision) ([]*review.Suggestion, error) {
+// namedInSlot is heavy work of the reviewer's, since it copies the words of each suggestion that it finds. Those with no name take no slots.
+func (o *Ops) namedInSlot(ctx context.Context, t review.Text, d Decision) ([]*review.Suggestion, error) {
 	if name := text.LoginOf(d.Reviewer.Name); name != "" {
-		endTurn, err := o.work.TakeTurn(ctx, name)
+		freeSlot, err := o.work.TakeSlot(ctx, name)
 		if err != nil {
 			return nil, err
 		}
-		defer endTurn()
+		defer freeSlot()
 	}
 	return t.Named(d.Suggestion), nil
 }

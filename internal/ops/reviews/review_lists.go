@@ -139,8 +139,8 @@ func (o *Ops) readPage(ctx context.Context, q ReviewListing, fill func(*text.Fro
 	}
 	defer a.Reading.Text.Release()
 	page := ReviewPage{Version: a.Version, Staleness: came.Sub(o.node.TimeOf(a.FreshAt))}
-	endTurn, err := o.work.TakeTurn(ctx, q.Caller)
-	defer endTurn()
+	freeSlot, err := o.work.TakeSlot(ctx, q.Caller)
+	defer freeSlot()
 	if err == nil {
 		fill(a.Reading.Text, a.Reading.At, &page)
 	}

@@ -67,7 +67,7 @@ func (o *Ops) Charges(ctx context.Context, q LedgerQuery) error {
 	defer func() {
 		for _, p := range parts {
 			if p.Err == nil {
-				go methodCharges.At(o.node.Life(), o.node, p.Node, turn{p.Answer, true})
+				go methodCharges.At(o.node.Life(), o.node, p.Node, pageRequest{p.Answer, true})
 			}
 		}
 	}()
@@ -82,7 +82,7 @@ func (o *Ops) Charges(ctx context.Context, q LedgerQuery) error {
 		if open[0].Node != nil {
 			within = beginning
 		}
-		page, err := methodCharges.At(within, o.node, open[0].Node, turn{Ledger: open[0].Answer})
+		page, err := methodCharges.At(within, o.node, open[0].Node, pageRequest{Ledger: open[0].Answer})
 		if len(page) > 0 {
 			beginning = ctx
 		}
@@ -99,8 +99,8 @@ func (o *Ops) Charges(ctx context.Context, q LedgerQuery) error {
 	return nil
 }
 
-// turn asks for an open ledger's next page, or closes it.
-type turn struct {
+// pageRequest asks for an open ledger's next page, or closes it.
+type pageRequest struct {
 	Ledger uint64
 	Close  bool
 }
@@ -209,7 +209,7 @@ func (l *ledger) hand(ctx context.Context, rows page) error {
 	return errLedgerGone
 }
 
-func (o *Ops) chargesHere(ctx context.Context, t turn) (page, error) {
+func (o *Ops) chargesHere(ctx context.Context, t pageRequest) (page, error) {
 	o.ledgers.mu.Lock()
 	l := o.ledgers.open[t.Ledger]
 	o.ledgers.mu.Unlock()

@@ -3,7 +3,7 @@ package tokens
 
 import (
 	"quillmesh.dev/quillmesh/internal/node"
-	"quillmesh.dev/quillmesh/internal/turns"
+	"quillmesh.dev/quillmesh/internal/slots"
 )
 
 // Ops carries out this package's operations at one node.
@@ -11,11 +11,11 @@ type Ops struct {
 	node *node.Runtime
 
 	ledgers ledgers
-	sums    *turns.FairQueue
+	sums    *slots.FairQueue
 }
 
 func New(n *node.Runtime) *Ops {
-	o := &Ops{node: n, sums: turns.NewFairQueue(1)}
+	o := &Ops{node: n, sums: slots.NewFairQueue(1)}
 	o.ledgers.open = map[uint64]*ledger{}
 	n.Attach(o)
 	return o

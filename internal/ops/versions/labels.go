@@ -14,7 +14,7 @@ import (
 // Reading the label of a named version loads its whole copy of the text. So the labels are also kept
 // in one small hidden document, with a line of JSON before each attempt to take a name, and one after
 // a success. The copies remain the truth: the index speaks only for a name that nobody contested.
-const labelIndexMark = "~labels"
+const labelIndexSuffix = "~labels"
 
 type indexLine struct {
 	Label
@@ -35,16 +35,16 @@ func addToIndex(r *dispatch.Request, doc string, line indexLine) error {
 	if err != nil {
 		return err
 	}
-	index, err := docs.CreateOp.Do(r, doc+labelIndexMark)
+	index, err := docs.CreateOp.Do(r, doc+labelIndexSuffix)
 	if err == nil {
-		_, err = prepend(r, doc+labelIndexMark, index.Version, rand.Text(), line.Author, string(encoded)+"\n")
+		_, err = prepend(r, doc+labelIndexSuffix, index.Version, rand.Text(), line.Author, string(encoded)+"\n")
 	}
 	return err
 }
 
 // indexedLabels gives the labels of which the index is sure, and the time of the first attempt at each. Without the index it gives none.
 func indexedLabels(r *dispatch.Request, doc string) (map[string]Label, map[Label]time.Time) {
-	index, err := docs.ReadOp.Do(r, docs.Read{Doc: doc + labelIndexMark})
+	index, err := docs.ReadOp.Do(r, docs.Read{Doc: doc + labelIndexSuffix})
 	if err != nil {
 		return nil, nil
 	}

@@ -36,7 +36,7 @@ func TestAVersionIsNamedInThreeSteps(t *testing.T) {
 		})
 		docs.EditOp.Substitute(table, func(_ context.Context, edit docs.Edit) (docs.Ack, error) {
 			time.Sleep(step)
-			if edit.Doc == "deed"+versionMark+"signed" {
+			if edit.Doc == "deed"+versionSeparator+"signed" {
 				keptAfter = time.Since(began)
 			}
 			return docs.Ack{}, nil

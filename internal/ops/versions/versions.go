@@ -23,23 +23,23 @@ import (
 	"quillmesh.dev/quillmesh/internal/ops/docs"
 	"quillmesh.dev/quillmesh/internal/ops/heavy"
 	"quillmesh.dev/quillmesh/internal/problem"
-	"quillmesh.dev/quillmesh/internal/turns"
+	"quillmesh.dev/quillmesh/internal/slots"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 // Keeper bounds the work on named versions at one node.
 type Keeper struct {
 	bodies *memory.Pool
-	lists  *turns.PerCaller
+	lists  *slots.PerCaller
 }
 
 // NewKeeper takes the memory that a text is counted against while it is copied.
-func NewKeeper(bodies *memory.Pool) *Keeper { return &Keeper{bodies, turns.NewPerCaller(1)} }
+func NewKeeper(bodies *memory.Pool) *Keeper { return &Keeper{bodies, slots.NewPerCaller(1)} }
 
 const (
-	versionMark = mesh.VersionMark
-	versionEdit = "version:1"
-	maxLabel    = 2048 // code points
+	versionSeparator = mesh.VersionSeparator
+	versionEdit      = "version:1"
+	maxLabel         = 2048 // code points
 )
 
 // Label says which version has a name, and who gave it that.
@@ -75,7 +75,7 @@ func noSuchVersion(doc, name string) error {
 
 // Read gives the text only if whole.
 func Read(r *dispatch.Request, doc, name string, whole bool) (Version, error) {
-	read := docs.Read{Doc: doc + versionMark + name}
+	read := docs.Read{Doc: doc + versionSeparator + name}
 	if !whole {
 		read.Range = &docs.Range{To: maxLabel}
 	}
@@ -138,7 +138,7 @@ func takeName(r *dispatch.Request, original docs.Read, wanted Label, write func(
 	prepared := beside(func() (err error) {
 		original.Range = &docs.Range{}
 		if measured, err = docs.ReadOp.Do(r, original); err == nil {
-			_, err = docs.CreateOp.Do(r, doc+labelIndexMark)
+			_, err = docs.CreateOp.Do(r, doc+labelIndexSuffix)
 		}
 		return err
 	})
@@ -204,7 +204,7 @@ func write(r *dispatch.Request, doc string, l Label, text string) (won bool, _ e
 	attempted := beside(func() error {
 		return addToIndex(r, doc, indexLine{Label: l, Time: time.Now().UTC().Truncate(time.Millisecond)})
 	})
-	hidden := doc + versionMark + l.Name
+	hidden := doc + versionSeparator + l.Name
 	created, err := docs.CreateOp.Do(r, hidden)
 	if err := attempted(); err != nil {
 		return false, err
@@ -239,18 +239,18 @@ func (k *Keeper) Labels(r *dispatch.Request, caller, doc string) (labels []Dated
 	if caller != "" {
 		ctx, cancel := r.Deadline()
 		defer cancel()
-		endTurn, err := k.lists.Take(ctx, caller)
+		freeSlot, err := k.lists.Take(ctx, caller)
 		if err != nil {
 			return nil, err
 		}
-		defer endTurn()
+		defer freeSlot()
 	}
 	indexed := sync.OnceValues(func() (map[string]Label, map[Label]time.Time) { return indexedLabels(r, doc) })
 	for hidden, err := range eachCopy(r, doc) {
 		if err != nil {
 			return nil, err
 		}
-		name := strings.TrimPrefix(hidden, doc+versionMark)
+		name := strings.TrimPrefix(hidden, doc+versionSeparator)
 		sure, times := indexed()
 		if l, known := sure[name]; known {
 			labels = append(labels, Dated{l, times[l]})
@@ -272,7 +272,7 @@ func Each(r *dispatch.Request, doc string) iter.Seq2[Version, error] {
 		for hidden, err := range eachCopy(r, doc) {
 			var version Version
 			if err == nil {
-				version, err = Read(r, doc, strings.TrimPrefix(hidden, doc+versionMark), true)
+				version, err = Read(r, doc, strings.TrimPrefix(hidden, doc+versionSeparator), true)
 			}
 			if !problem.Has(err, problem.NoSuchVersion) && !yield(version, err) {
 				return
@@ -282,7 +282,7 @@ func Each(r *dispatch.Request, doc string) iter.Seq2[Version, error] {
 }
 
 func eachCopy(r *dispatch.Request, doc string) iter.Seq2[string, error] {
-	return docs.Each(r, docs.ListQuery{Prefix: doc + versionMark, Limit: docs.UsualPage})
+	return docs.Each(r, docs.ListQuery{Prefix: doc + versionSeparator, Limit: docs.UsualPage})
 }
 
 // checkExists finds a document without loading its text.
@@ -296,7 +296,7 @@ func Delete(r *dispatch.Request, doc, name string, fence admin.Fence) error {
 	if err := checkExists(r, doc); err != nil {
 		return err
 	}
-	_, err := admin.EraseOp.Do(r, admin.Erasure{Doc: doc + versionMark + name, Fence: fence})
+	_, err := admin.EraseOp.Do(r, admin.Erasure{Doc: doc + versionSeparator + name, Fence: fence})
 	if problem.Has(err, problem.NoSuchDocument) {
 		return noSuchVersion(doc, name)
 	}

@@ -21,7 +21,7 @@ func TestANameIsTakenOnlyIfItsDocumentStillExists(t *testing.T) {
 		docs.EditOp.Substitute(table, func(context.Context, docs.Edit) (docs.Ack, error) { return docs.Ack{}, nil })
 		admin.SettingOp.Substitute(table, func(context.Context, admin.SettingQuery) (admin.Setting, error) { return admin.Setting{}, ofDocument })
 		docs.CreateOp.Substitute(table, func(_ context.Context, doc string) (_ docs.Created, err error) {
-			if doc == "deal"+versionMark+"draft" {
+			if doc == "deal"+versionSeparator+"draft" {
 				err = gone
 			}
 			return docs.Created{}, err

@@ -73,12 +73,12 @@ type source struct {
 	doc  string
 
 	subscription *loop.Subscription
-	at           feed.Mark // where the subscription was last read
+	at           feed.Position // where the subscription was last read
 	spare        []feed.Edit
 	beatAt       time.Time
 }
 
-func (s *source) Pull(ctx context.Context, from feed.Mark) (feed.Update, error) {
+func (s *source) Pull(ctx context.Context, from feed.Position) (feed.Update, error) {
 	if s.subscription != nil && s.at == from {
 		return s.draw(ctx)
 	}
@@ -133,28 +133,28 @@ func (s *source) Close() {
 	s.subscription, s.spare = nil, nil
 }
 
-func (s *source) Newest(ctx context.Context, after string) (feed.Mark, error) {
+func (s *source) Newest(ctx context.Context, after string) (feed.Position, error) {
 	if after != "" {
 		return methodNewest.Versioned().Read(ctx, s.node, s.doc, newest{s.doc, after})
 	}
 	return methodNewest.Read(ctx, s.node, s.doc, newest{s.doc, after})
 }
 
-func (s *source) Bridge(ctx context.Context, since string, to feed.Mark) ([]byte, error) {
+func (s *source) Bridge(ctx context.Context, since string, to feed.Position) ([]byte, error) {
 	return methodBridge.Read(ctx, s.node, s.doc, bridge{s.doc, since, to.Version})
 }
 
-func (s *source) Excerpt(ctx context.Context, since string, r feed.Range, to feed.Mark) (feed.Excerpt, error) {
+func (s *source) Excerpt(ctx context.Context, since string, r feed.Range, to feed.Position) (feed.Excerpt, error) {
 	e, err := methodExcerpt.Read(ctx, s.node, s.doc, excerptOf{s.doc, cmp.Or(since, to.Version), to.Version, r})
 	return feed.Excerpt(e), err
 }
 
 // The questions and answers of a feed whose replica is at another node.
 type (
-	mark = feed.Mark
-	pull struct {
+	position = feed.Position
+	pull     struct {
 		Doc  string
-		From mark
+		From position
 	}
 	update feed.Update
 	newest struct{ Doc, After string }
@@ -176,12 +176,12 @@ func (o *Ops) pullHere(ctx context.Context, p pull) (update, error) {
 	return update(u), err
 }
 
-func (o *Ops) newestHere(ctx context.Context, q newest) (mark, error) {
+func (o *Ops) newestHere(ctx context.Context, q newest) (position, error) {
 	a, err := o.node.Ask(ctx, mesh.ShardOf(q.Doc), &replica.Read{Doc: q.Doc, After: q.After, Bare: true, ForWatch: true})
 	if err != nil {
-		return mark{}, err
+		return position{}, err
 	}
-	return mark{Vector: a.Reading.At, Version: a.Version}, nil
+	return position{Vector: a.Reading.At, Version: a.Version}, nil
 }
 
 // bridgeHere makes a difference, or a reset if there is no since or it is too old.
@@ -229,7 +229,7 @@ func (o *Ops) excerptHere(ctx context.Context, q excerptOf) (e excerpt, err erro
 	if view.Since != view.At {
 		walked = view.Text.Len(view.At)
 	}
-	err = heavy.Renderers.InTurn(ctx, walked, func() { e.From, e.To = view.Text.Follow(view.Since, view.At, q.Range.From, q.Range.To) })
+	err = heavy.Renderers.InSlot(ctx, walked, func() { e.From, e.To = view.Text.Follow(view.Since, view.At, q.Range.From, q.Range.To) })
 	if err == nil {
 		err = o.work.Rendering(ctx, e.To-e.From, heavy.TextBytes(view.Text, e.To-e.From), func() []memory.Piece {
 			e.Text = view.Text.Text(view.At, e.From, e.To)
@@ -253,7 +253,7 @@ func (u *update) Pack(w *wire.Writer, origin time.Time) {
 
 func (u *update) Unpack(r *wire.Reader, origin time.Time) {
 	*u = update{
-		Gap: r.Bool(), Beat: r.Bool(), Head: mark{Vector: r.Vector(), Version: r.Text()},
+		Gap: r.Bool(), Beat: r.Bool(), Head: position{Vector: r.Vector(), Version: r.Text()},
 		AsOf: origin.Add(time.Duration(r.Int())), Events: r.Bytes(),
 	}
 }

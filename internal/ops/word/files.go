@@ -18,13 +18,13 @@ import (
 
 // Each file of a negotiation is a hidden document beside its own, named by its hash. So it lies in the same shard and is erased with that,
 // but takes no memory while it is not wanted. It is written before the step that names it.
-const fileMark = "~f~"
+const fileSeparator = "~f~"
 
 func (o *Ops) keepFile(ctx context.Context, doc string, file []byte) (name string, err error) {
 	p := sheet.NewPlan(sheet.Empty(), "", 0)
 	vocab.SetPackage(p, "", file)
 	name = hashOf(file)
-	_, err = o.importHere(ctx, importing{Doc: doc + fileMark + name, Author: docs.Author{Name: doc + fileMark}, Values: p.Emit(text.Editing).Values})
+	_, err = o.importHere(ctx, importing{Doc: doc + fileSeparator + name, Author: docs.Author{Name: doc + fileSeparator}, Values: p.Emit(text.Editing).Values})
 	if problem.Has(err, problem.Exists) {
 		err = nil
 	}
@@ -32,7 +32,7 @@ func (o *Ops) keepFile(ctx context.Context, doc string, file []byte) (name strin
 }
 
 func (o *Ops) readFile(ctx context.Context, doc, name string) ([]byte, error) {
-	a, err := o.node.Ask(ctx, mesh.ShardOf(doc), &replica.Read{Doc: doc + fileMark + name, Brief: true})
+	a, err := o.node.Ask(ctx, mesh.ShardOf(doc), &replica.Read{Doc: doc + fileSeparator + name, Brief: true})
 	if err != nil {
 		return nil, node.InTime(err)
 	}

@@ -22,7 +22,7 @@ func (o *Ops) withoutComputed(ctx context.Context, doc, caller string, r *replic
 		if i > 0 && !s.isReply() || !slices.ContainsFunc(items, isUnjudged) {
 			continue
 		}
-		computed, err := o.computedNumbers(ctx, doc+fileMark+s.File, caller, steps[1:i+1].ourNames(), func() ([]byte, error) {
+		computed, err := o.computedNumbers(ctx, doc+fileSeparator+s.File, caller, steps[1:i+1].ourNames(), func() ([]byte, error) {
 			if i == 0 {
 				return docx.ImportedFile(r.Open().Sheet())
 			}

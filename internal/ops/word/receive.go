@@ -109,8 +109,8 @@ type Recognised struct {
 
 // recognise reads the marks here, and sends only those on.
 func (o *Ops) recognise(ctx context.Context, q Receiving) (Recognised, error) {
-	endTurn, err := o.work.TakeTurn(ctx, q.Caller)
-	defer endTurn()
+	freeSlot, err := o.work.TakeSlot(ctx, q.Caller)
+	defer freeSlot()
 	if err != nil {
 		return Recognised{}, err
 	}

@@ -66,8 +66,8 @@ const wordWithin = 4500 * time.Millisecond
 func (o *Ops) readWord(ctx context.Context, file []byte, markNames bool, reserve docx.Reserve) (*docx.Imported, error) {
 	ctx, cancel := context.WithTimeout(ctx, wordWithin)
 	defer cancel()
-	endTurn, err := o.work.TakeTurn(ctx, memory.Owner(ctx))
-	defer endTurn()
+	freeSlot, err := o.work.TakeSlot(ctx, memory.Owner(ctx))
+	defer freeSlot()
 	if err != nil {
 		return nil, err
 	}

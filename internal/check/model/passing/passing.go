@@ -14,16 +14,16 @@ import (
 type Weakening string
 
 const (
-	NoBarrierAbroad Weakening = "let another site answer with whatever it has"
-	NoMark          Weakening = "leave it to the host to remember what was passed on"
-	MarkWhenAsked   Weakening = "date a mark from the question, and not from the answer"
-	HostIsNotTold   Weakening = "keep a mark from the host"
-	EditClearsMark  Weakening = "let an edit, which waits for no barrier, clear a mark"
-	ClearAnyMark    Weakening = "clear a mark that has risen since the read was sent"
-	LocateFirst     Weakening = "let another site say how far it had come before it answered"
+	NoBarrierAbroad    Weakening = "let another site answer with whatever it has"
+	NoReadTime         Weakening = "leave it to the host to remember what was passed on"
+	ReadTimeWhenAsked  Weakening = "date a read time from the question, and not from the answer"
+	HostIsNotTold      Weakening = "keep a read time from the host"
+	EditClearsReadTime Weakening = "let an edit, which waits for no barrier, clear a read time"
+	ClearAnyReadTime   Weakening = "clear a read time that has risen since the read was sent"
+	LocateFirst        Weakening = "let another site say how far it had come before it answered"
 )
 
-var Weakenings = []Weakening{NoBarrierAbroad, NoMark, MarkWhenAsked, HostIsNotTold, EditClearsMark, ClearAnyMark, LocateFirst}
+var Weakenings = []Weakening{NoBarrierAbroad, NoReadTime, ReadTimeWhenAsked, HostIsNotTold, EditClearsReadTime, ClearAnyReadTime, LocateFirst}
 
 const (
 	sites   = 2 // The second stands for both others, so it may have applied any of the edits.
@@ -52,15 +52,15 @@ type request struct {
 	answer     count
 	// reach is how far another site says that it had come. For a read at home, it is the asker's.
 	reach  count
-	cutOff bool // the read goes by reaches, and clears no mark
+	cutOff bool // the read goes by reaches, and clears no read time
 }
 
 type state struct {
-	committed count
-	applied   count // at home
-	marks     [nodes]count
-	hostsMark count
-	// Each mark has a reach, and is cleared with it.
+	committed     count
+	applied       count // at home
+	readTimes     [nodes]count
+	hostsReadTime count
+	// Each read time has a reach, and is cleared with it.
 	reaches    [nodes]count
 	hostsReach count
 	shown      [nodes]count
@@ -128,7 +128,7 @@ func (m *search) replicate(s state) {
 		m.reach(s, next, "the host applies edit %d", int(next.applied))
 	}
 	next := s
-	next.applied, next.hostsMark, next.hostsReach = s.committed, 0, 0
+	next.applied, next.hostsReadTime, next.hostsReach = s.committed, 0, 0
 	m.reach(s, next, "a new host at site %d proves that it is fresh", home)
 }
 
@@ -139,8 +139,8 @@ func (m *search) send(s state, client int, node uint8) {
 		m.reach(s, next, "client %d edits", client)
 
 		read := request{stage: sent, node: node, site: site, due: max(s.shown[node], s.shownAtSite)}
-		if site == home && m.weakened != NoMark {
-			read.barrier = s.marks[node]
+		if site == home && m.weakened != NoReadTime {
+			read.barrier = s.readTimes[node]
 		} else if site != home && m.weakened != NoBarrierAbroad {
 			read.barrier = s.committed
 		}
@@ -175,10 +175,10 @@ func (m *search) serve(s state, client int) {
 		return
 	case r.cutOff && s.applied >= max(r.reach, s.hostsReach):
 		r.answer = s.applied
-	case r.cutOff || s.applied < max(r.barrier, s.hostsMark):
+	case r.cutOff || s.applied < max(r.barrier, s.hostsReadTime):
 		return
 	default:
-		r.answer, next.hostsMark, next.hostsReach = s.applied, 0, 0
+		r.answer, next.hostsReadTime, next.hostsReach = s.applied, 0, 0
 	}
 	if r.stage = answered; r.site == home {
 		next.applied = r.answer
@@ -190,26 +190,26 @@ func (m *search) deliver(s state, client int) {
 	next, r, node := s, s.requests[client], s.requests[client].node
 	next.requests[client], next.shown[node] = request{}, max(s.shown[node], r.answer)
 	if r.site == home {
-		if m.clears(r, s.marks[node]) {
-			next.marks[node], next.reaches[node] = 0, 0
+		if m.clears(r, s.readTimes[node]) {
+			next.readTimes[node], next.reaches[node] = 0, 0
 		}
 	} else {
-		next.marks[node], next.reaches[node] = s.committed, max(s.reaches[node], r.reach)
-		if m.weakened == MarkWhenAsked && !r.isEdit {
-			next.marks[node] = max(s.marks[node], r.barrier)
+		next.readTimes[node], next.reaches[node] = s.committed, max(s.reaches[node], r.reach)
+		if m.weakened == ReadTimeWhenAsked && !r.isEdit {
+			next.readTimes[node] = max(s.readTimes[node], r.barrier)
 		}
 		m.reach(s, next, "client %d has its answer, and the host is out of reach", client)
 		if m.weakened != HostIsNotTold {
-			next.hostsMark, next.hostsReach = max(s.hostsMark, next.marks[node]), max(s.hostsReach, r.reach)
+			next.hostsReadTime, next.hostsReach = max(s.hostsReadTime, next.readTimes[node]), max(s.hostsReach, r.reach)
 		}
 	}
 	next.shownAtSite = max(s.shownAtSite, r.answer)
 	m.reach(s, next, "client %d has its answer", client)
 }
 
-func (m *search) clears(r request, mark count) bool {
+func (m *search) clears(r request, readTime count) bool {
 	if r.isEdit {
-		return m.weakened == EditClearsMark
+		return m.weakened == EditClearsReadTime
 	}
-	return !r.cutOff && (r.barrier == mark || m.weakened == ClearAnyMark)
+	return !r.cutOff && (r.barrier == readTime || m.weakened == ClearAnyReadTime)
 }

@@ -1,13 +1,13 @@
 // Package precedence is a model of showing an edit on a voter's own word, with one content under each ID.
 //
 // Two rival copies are logged at two sites, so only the third, their arbiter, can vote for either. Their stamps give them an order.
-// The arbiter shows one at once only if the other site's mark says that no rival can still come before it,
+// The arbiter shows one at once only if the other site's bound says that no rival can still come before it,
 // and a view change without the arbiter's word keeps the first, unless one was counted.
 //
 // A site backs a copy on its disk before it votes for it or counts it. So whatever was shown out of its turn is backed on two disks,
 // and a view change still knows it if every site has restarted, and one is on a bad disk.
 //
-// Any site may log either content at any time, move, resume on a seal, or be replaced. Stamps and marks rise in any way at all,
+// Any site may log either content at any time, move, resume on a seal, or be replaced. Stamps and bounds rise in any way at all,
 // which covers every clock, every choice of a middle site, and every change of it. Continued votes are left to the simulator.
 //
 // A view change goes by one arbiter's order at most, so by symmetry only the last site's stamps are modelled.
@@ -23,15 +23,15 @@ import (
 type Weakening string
 
 const (
-	IgnoreMarks    Weakening = "show a copy without a mark from the other site"
-	MarkMayEqual   Weakening = "show a copy whose stamp only equals the mark"
-	MarkOvertakes  Weakening = "use a mark without the entries that were logged before it"
-	BreakMark      Weakening = "log a copy with a stamp below the site's mark"
-	SuccessorMarks Weakening = "let a successor give marks in its predecessor's view"
-	ShowBeside     Weakening = "show a copy though a rival is held"
-	KeepLowestSite Weakening = "keep the lowest site's copy"
-	OnlyIfAbsent   Weakening = "go by the stamps only if the arbiter is absent, and not if it has restarted"
-	IgnoreCounts   Weakening = "keep the first copy though the other was counted"
+	IgnoreBounds    Weakening = "show a copy without a bound from the other site"
+	BoundMayEqual   Weakening = "show a copy whose stamp only equals the bound"
+	BoundOvertakes  Weakening = "use a bound without the entries that were logged before it"
+	BreakBound      Weakening = "log a copy with a stamp below the site's bound"
+	SuccessorBounds Weakening = "let a successor give bounds in its predecessor's view"
+	ShowBeside      Weakening = "show a copy though a rival is held"
+	KeepLowestSite  Weakening = "keep the lowest site's copy"
+	OnlyIfAbsent    Weakening = "go by the stamps only if the arbiter is absent, and not if it has restarted"
+	IgnoreCounts    Weakening = "keep the first copy though the other was counted"
 
 	CountUnbacked    Weakening = "count a copy before the disk backs it"
 	VoteUnbacked     Weakening = "vote for a copy before the disk backs it"
@@ -40,7 +40,7 @@ const (
 )
 
 // Weakenings lists those that do harm though at most one site restarts.
-var Weakenings = []Weakening{IgnoreMarks, MarkMayEqual, MarkOvertakes, BreakMark, SuccessorMarks, ShowBeside, KeepLowestSite, OnlyIfAbsent, IgnoreCounts}
+var Weakenings = []Weakening{IgnoreBounds, BoundMayEqual, BoundOvertakes, BreakBound, SuccessorBounds, ShowBeside, KeepLowestSite, OnlyIfAbsent, IgnoreCounts}
 
 // set is a set of sites, or of copies. Copy i is in the log of site i.
 type set uint8
@@ -56,8 +56,8 @@ func only(i int) set         { return 1 << i }
 func (s set) has(i int) bool { return s&only(i) != 0 }
 
 type replica struct {
-	content     uint8 // of its own copy: 0 until it logs one
-	stamp, mark uint8 // the highest mark that it has sent with an empty log. Once that has its copy, any mark is true.
+	content      uint8 // of its own copy: 0 until it logs one
+	stamp, bound uint8 // the highest bound that it has sent with an empty log. Once that has its copy, any bound is true.
 
 	held, voted set
 	backed      set  // on its disk, together with those copies
@@ -133,7 +133,7 @@ func (m *search) run() (states int, err error) {
 	return len(seen), nil
 }
 
-// steps visits what one site can do next. It may hear of any vote or mark that has been sent, however much later.
+// steps visits what one site can do next. It may hear of any vote or bound that has been sent, however much later.
 func (m *search) steps(s *state, site int, visit func(state)) {
 	r := s.replicas[site]
 	if r.crashed {
@@ -148,14 +148,14 @@ func (m *search) steps(s *state, site int, visit func(state)) {
 	if m.mayLog(&r, site) {
 		for content := uint8(1); content <= s.contents(); content++ {
 			for stamp := range uint8(stamps) {
-				if stamp >= r.mark || m.weakened == BreakMark {
+				if stamp >= r.bound || m.weakened == BreakBound {
 					step(func(r *replica) { r.content, r.stamp, r.held = content, stamp, only(site) })
 				}
 			}
 		}
 	}
-	if r.mark < stamps && !r.held.has(site) && (!r.inactive || m.weakened == SuccessorMarks) {
-		step(func(r *replica) { r.mark++ })
+	if r.bound < stamps && !r.held.has(site) && (!r.inactive || m.weakened == SuccessorBounds) {
+		step(func(r *replica) { r.bound++ })
 	}
 	for i := range sites {
 		voters := s.votersFor(i)
@@ -217,11 +217,11 @@ func (s *state) simplify() {
 	for site := range sites {
 		r := &s.replicas[site]
 		if site == arbiter {
-			r.stamp, r.mark = 0, 0
+			r.stamp, r.bound = 0, 0
 		} else if r.content == 0 && (r.held != 0 || r.inactive) {
-			r.mark = stamps // It has logged nothing, so it may have sent any mark.
+			r.bound = stamps // It has logged nothing, so it may have sent any bound.
 		}
-		r.mark = max(r.mark, r.stamp)
+		r.bound = max(r.bound, r.stamp)
 	}
 }
 
@@ -244,11 +244,11 @@ func (m *search) isUnrivalled(s *state, author int) bool {
 	if s.replicas[arbiter].crashed || s.clash(held) && m.weakened != ShowBeside {
 		return false
 	}
-	mark, stamp := theirs.mark, s.replicas[author].stamp
-	if held.has(other) || m.weakened == MarkOvertakes {
-		mark = stamps
+	bound, stamp := theirs.bound, s.replicas[author].stamp
+	if held.has(other) || m.weakened == BoundOvertakes {
+		bound = stamps
 	}
-	return stamp < mark || stamp == mark && m.weakened == MarkMayEqual || m.weakened == IgnoreMarks
+	return stamp < bound || stamp == bound && m.weakened == BoundMayEqual || m.weakened == IgnoreBounds
 }
 
 // contents leaves out half of the states by symmetry: the first copy has content 1.

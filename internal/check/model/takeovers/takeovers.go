@@ -14,16 +14,16 @@ import (
 type Weakening string
 
 const (
-	NoWitnesses      Weakening = "take over on the partner's word alone"
+	NoAttesters      Weakening = "take over on the partner's word alone"
 	EitherHalf       Weakening = "let any half of the nodes be enough"
 	OwnClaimOnly     Weakening = "count a table that has another host at the partner's site"
-	WithoutPartner   Weakening = "leave the partner out of the witnesses"
+	WithoutPartner   Weakening = "leave the partner out of the attesters"
 	TrustRestarted   Weakening = "count a node that has not heard all the others since it started"
 	TrustAllPartners Weakening = "let a stand-in count all the partner's nodes, though they have restarted"
-	SpareOwnDisk     Weakening = "ask no witnesses of a host that has restarted on its own disk"
+	SpareOwnDisk     Weakening = "ask no attesters of a host that has restarted on its own disk"
 )
 
-var Weakenings = []Weakening{NoWitnesses, EitherHalf, OwnClaimOnly, WithoutPartner, TrustRestarted, TrustAllPartners, SpareOwnDisk}
+var Weakenings = []Weakening{NoAttesters, EitherHalf, OwnClaimOnly, WithoutPartner, TrustRestarted, TrustAllPartners, SpareOwnDisk}
 
 // Node n is at site n%2.
 const nodes = 4
@@ -31,19 +31,19 @@ const nodes = 4
 // Bounds say how often each thing may happen.
 type Bounds struct{ Claims, Crashes uint8 }
 
-// table has the turn of each site's claim. Its two nodes alternate.
+// table has the generation of each site's claim. Its two nodes alternate.
 type table [2]uint8
 
 func (t table) host(site int) int { return site + 2*int(t[site]%2) }
 
 func (t table) merged(other table) table { return table{max(t[0], other[0]), max(t[1], other[1])} }
 
-// witnesses is the nodes that have shown one its present table.
-type witnesses struct{ all, informed uint8 }
+// attesters is the nodes that have shown one its present table.
+type attesters struct{ all, informed uint8 }
 
 type node struct {
 	table, saved table
-	witnesses    witnesses
+	attesters    attesters
 	view         uint8 // the last that was installed on its disk
 	works        bool  // its replica has installed that, and still runs
 	standsIn     bool  // it has claimed the shard since
@@ -67,7 +67,7 @@ type state struct {
 
 func (s *state) learn(n int, t table) {
 	if own := &s.nodes[n]; own.table != t {
-		if own.table, own.witnesses = t, (witnesses{}); t.host(n%2) != n {
+		if own.table, own.attesters = t, (attesters{}); t.host(n%2) != n {
 			own.works, own.standsIn = false, false
 		}
 	}
@@ -168,9 +168,9 @@ func (m *search) takeOver(s state, n int) (splits bool) {
 	for other, theirs := range s.nodes {
 		if next := s; theirs.table == own.table || m.weakened == OwnClaimOnly && theirs.table[site] == own.table[site] {
 			next.nodes[other].saved = theirs.table
-			next.nodes[n].witnesses.all |= 1 << other
+			next.nodes[n].attesters.all |= 1 << other
 			if theirs.informed || m.weakened == TrustRestarted {
-				next.nodes[n].witnesses.informed |= 1 << other
+				next.nodes[n].attesters.informed |= 1 << other
 			}
 			m.reach(next, step{s, "counts", n, other})
 		}
@@ -181,21 +181,21 @@ func (m *search) takeOver(s state, n int) (splits bool) {
 	if theirs.view == 0 || theirs.standsIn || hasTwoBadDisks || theirs.table.host(site) != n || theirs.table.host(1-site) != partner {
 		return false
 	}
-	if !m.isWitnessed(&own, n, partner) || !theirs.works && !m.isWitnessed(&theirs, partner, n) {
+	if !m.isAttested(&own, n, partner) || !theirs.works && !m.isAttested(&theirs, partner, n) {
 		return false
 	}
 	next := s
 	next.lastView++
 	for _, member := range []*node{&next.nodes[n], &next.nodes[partner]} {
-		member.view, member.works, member.standsIn, member.isOld, member.witnesses = next.lastView, true, false, false, witnesses{}
+		member.view, member.works, member.standsIn, member.isOld, member.attesters = next.lastView, true, false, false, attesters{}
 	}
 	m.reach(next, step{s, "forms a view with", n, partner})
 	return max(own.view, theirs.view) != s.lastView
 }
 
-func (m *search) isWitnessed(own *node, n, partner int) bool {
-	w, partners := own.witnesses, uint8(0b101)<<(partner%2)
-	if m.weakened == NoWitnesses || m.weakened == SpareOwnDisk && own.view != 0 && !own.standsIn {
+func (m *search) isAttested(own *node, n, partner int) bool {
+	w, partners := own.attesters, uint8(0b101)<<(partner%2)
+	if m.weakened == NoAttesters || m.weakened == SpareOwnDisk && own.view != 0 && !own.standsIn {
 		return true
 	}
 	hasBoth := w.all&(1<<n) != 0 && (w.all&(1<<partner) != 0 || m.weakened == WithoutPartner)

@@ -21,10 +21,10 @@ type bulk struct {
 
 // paste makes very large edits of the large document, one after another, with all the retries and rivals of small ones.
 func (r *Round) paste(ctx context.Context, paster int) {
-	for turn := 0; turn == 0 || r.Now() < r.Duration && ctx.Err() == nil; turn++ {
-		c := &client{Round: r, random: r.random(pasterStream + uint64(paster)<<20 + uint64(turn)), doc: r.docs[0]}
+	for paste := 0; paste == 0 || r.Now() < r.Duration && ctx.Err() == nil; paste++ {
+		c := &client{Round: r, random: r.random(pasterStream + uint64(paster)<<20 + uint64(paste)), doc: r.docs[0]}
 		sleep(ctx, c.upTo(min(10*time.Second, r.Duration-r.Now())))
-		c.node, c.agent, c.bulk = c.random.IntN(len(r.Nodes)), c.chance(0.7), c.drawBulk(paster+turn)
+		c.node, c.agent, c.bulk = c.random.IntN(len(r.Nodes)), c.chance(0.7), c.drawBulk(paster+paste)
 		b, ok := c.readBase(ctx)
 		switch roll := c.random.Float64(); {
 		case !ok:
@@ -40,11 +40,11 @@ func (r *Round) paste(ctx context.Context, paster int) {
 }
 
 // drawBulk draws sizes with a long tail: at Peak, from 200 kB or 1,000 patches, and one in ten over ten times that.
-func (c *client) drawBulk(turn int) *bulk {
+func (c *client) drawBulk(paste int) *bulk {
 	size, length := c.doc.words, int(c.doc.length.Load())
 	scale := 1 / max(c.random.Float64(), 0.01)
 	switch {
-	case turn%2 == 0:
+	case paste%2 == 0:
 		patches := min(int(float64(max(size/375, 20))*scale), length/3)
 		return &bulk{span: 3*patches + window, patches: max(patches, 1), inserts: 1}
 	case length > size+max(size/10, smallDoc):

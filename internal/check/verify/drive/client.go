@@ -287,7 +287,7 @@ func (c *client) attempt(ctx context.Context, e *record.Edit) {
 func (c *client) note(e *record.Edit, a record.Attempt) {
 	e.Attempts = append(e.Attempts, a)
 	if a.OK() {
-		c.doc.acked.Store(&mark{a.Version, e.Serial})
+		c.doc.acked.Store(&position{a.Version, e.Serial})
 	}
 }
 

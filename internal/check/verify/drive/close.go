@@ -52,14 +52,14 @@ func (r *Round) close(ctx context.Context, quiet record.Time) {
 	r.Write(record.Event{Closing: closing})
 }
 
-// onePerSite picks a node of each site, a different one for each turn.
-func (r *Round) onePerSite(turn int) (nodes []int) {
+// onePerSite picks a node of each site, a different one for each choice.
+func (r *Round) onePerSite(choice int) (nodes []int) {
 	sites := map[string][]int{}
 	for i, node := range r.Nodes {
 		sites[node.Site] = append(sites[node.Site], i)
 	}
 	for _, site := range slices.Sorted(maps.Keys(sites)) {
-		nodes = append(nodes, sites[site][turn%len(sites[site])])
+		nodes = append(nodes, sites[site][choice%len(sites[site])])
 	}
 	return nodes
 }

@@ -70,12 +70,12 @@ type document struct {
 	text    string // As the last round left it.
 	founded string // Its first version.
 	length  atomic.Int64
-	acked   atomic.Pointer[mark]
-	watched atomic.Pointer[mark]
+	acked   atomic.Pointer[position]
+	watched atomic.Pointer[position]
 }
 
-// A mark is a version, and an edit that it is known to include, if any.
-type mark struct {
+// A position is a version, and an edit that it is known to include, if any.
+type position struct {
 	version string
 	serial  record.Serial
 }
@@ -154,7 +154,7 @@ func (d *Driver) Begin(ctx context.Context, dir string) (*Round, error) {
 		Rate: d.Rate, Nodes: d.Nodes, Limit: d.Limit, Period: d.Period, Local: d.Local, Ledgers: d.ledgers,
 	}})
 	for _, doc := range d.docs {
-		doc.acked.Store(&mark{version: doc.founded})
+		doc.acked.Store(&position{version: doc.founded})
 		doc.watched.Store(doc.acked.Load())
 		if d.Recorder == 0 {
 			r.Write(record.Event{Opening: &record.Opening{Doc: doc.name, Text: doc.text}})

@@ -136,7 +136,7 @@ func (w *watcher) receive(kind string, data []byte) {
 		event.Kind, event.Data.Text = "garbled", err.Error()
 	} else if kind == "reset" || kind == "change" {
 		w.version = event.Data.Version
-		w.doc.watched.Store(&mark{version: w.version})
+		w.doc.watched.Store(&position{version: w.version})
 	}
 	w.out.Write(record.Event{Watch: event})
 }

@@ -205,8 +205,8 @@ func (r *run) finish(ctx context.Context) error {
 }
 
 // askAgain repeats a rewrite's request, at a node that has every acknowledged decision. That changes nothing, since it has been recorded.
-func (r *run) askAgain(ctx context.Context, turn int, rewrite *Rewrite, deadline time.Time) {
-	n := r.cluster.Nodes[turn%len(r.cluster.Nodes)]
+func (r *run) askAgain(ctx context.Context, attempt int, rewrite *Rewrite, deadline time.Time) {
+	n := r.cluster.Nodes[attempt%len(r.cluster.Nodes)]
 	for again := true; again && ctx.Err() == nil; {
 		_ = r.insist(ctx, n, "/v1/docs/"+rewrite.Doc+"?fresh=true&to=0", new(struct{})) // It fails only once ctx has ended.
 		last := r.attempt(ctx, n, rewrite.path, rewrite.body)

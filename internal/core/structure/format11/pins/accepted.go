@@ -48,13 +48,13 @@ func MarkAccepted(f *text.Frozen, version mesh.Vector, passages []text.Passage, 
 // An accepted is where the words of a file's tracked insertion are, with any that have since been written among them.
 type accepted struct {
 	from, to int
-	witness  int           // the offset of a character that is surely the insertion's own, or -1
+	sample   int           // the offset of a character that is surely the insertion's own, or -1
 	pins     [3]text.PinID // by which it is found
 }
 
 func (in accepted) author(f *text.Frozen, version mesh.Vector, fileInserts func(name, words string) bool) (_ text.Author, found bool) {
-	if in.witness >= 0 {
-		return f.Passages(version, in.witness, in.witness+1)[0].Author, true
+	if in.sample >= 0 {
+		return f.Passages(version, in.sample, in.sample+1)[0].Author, true
 	}
 	for _, p := range f.Passages(version, in.from, in.to) {
 		if !p.Author.Agent && fileInserts(p.Author.Name, f.Text(version, p.From, p.To)) {
@@ -121,6 +121,6 @@ func acceptedOfFormat8(t Text) (all []accepted) {
 			all = append(all, accepted{from, to, -1, ids})
 		}
 	}
-	slices.SortFunc(all, func(a, b accepted) int { return cmp.Or(a.from-b.from, a.to-b.to, a.witness-b.witness) })
+	slices.SortFunc(all, func(a, b accepted) int { return cmp.Or(a.from-b.from, a.to-b.to, a.sample-b.sample) })
 	return all
 }
