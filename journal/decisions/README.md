@@ -62,6 +62,7 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 - [History from the text](history-from-the-text.md): the index without a second merge, and a refilled site that asks another.
 - [Late words in a range's history](history-wedges.md): an insert that lands between a rival's new words and its old ones.
 - [Importing a folder](folder-import.md): a name that says which file it came from, so that resuming needs no record.
+- [The package for Word files, in parts](docx-in-parts.md): eight packages whose imports run one way.
 - [Word files](word-files.md): an export that copies what was not touched, structure as pins, and a benchmark that hid half the memory.
   **Partly replaced:** the pins, by [Word files on sheets](word-on-sheets.md): an export that weaves one sheet, hidden words as objects, and what Word shows.
 - [What goes out](what-goes-out.md): internal comments, amendments that need no order, and pruning the kept file by what the export refers to.

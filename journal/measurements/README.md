@@ -57,3 +57,6 @@ Each is a record of one build. The fixes that it led to stand, but its figures a
 - [Downloads, model calls and rights](check-of-outside.md): cuts behind a proxy, and two undercharges that a fix had caused.
 - [Word files](check-of-counsel.md): deals on real files, and accepted notes that went out empty.
 - [The page](check-of-the-screens.md): presses, printouts and being shut out.
+- [Retyping](check-of-keys.md): real keys in a browser, and the wordings of a partial retype.
+- [Raced formatting](check-of-looks.md): checks that collapsed under load, and reverts.
+- [Peak after the fixes](peak-after-the-gate.md): real legal prose, every answer checked, and no cost that shows.
