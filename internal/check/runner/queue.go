@@ -9,7 +9,7 @@ import (
 // Whatever the jobs' expected times, no core is ever promised more than once over, and every job starts.
 type queue struct {
 	cores   int
-	waiting []*job // longest first
+	waiting []*job // those that judge time first, and then the longest
 	running []placement
 }
 
@@ -22,8 +22,11 @@ type placement struct {
 }
 
 func newQueue(jobs []*job, cores int) *queue {
-	longestFirst := func(a, b *job) int { return cmp.Compare(b.seconds, a.seconds) }
-	return &queue{cores: cores, waiting: slices.SortedStableFunc(slices.Values(jobs), longestFirst)}
+	stage := map[bool]int{true: 1, false: 2}
+	inOrder := func(a, b *job) int {
+		return cmp.Or(cmp.Compare(stage[a.first], stage[b.first]), cmp.Compare(b.seconds, a.seconds))
+	}
+	return &queue{cores: cores, waiting: slices.SortedStableFunc(slices.Values(jobs), inOrder)}
 }
 
 // start returns the jobs that begin now. A job that must wait reserves the cores that it can have soonest,

@@ -47,7 +47,7 @@ func TestEveryJobRunsOnceAndQuietCoresStayQuietWhateverWasExpected(t *testing.T)
 }
 
 func TestShortJobsDoNotKeepALongOneFromItsCores(t *testing.T) {
-	jobs := []*job{{need: shared(1, 1), seconds: 100}, {need: quiet(8), seconds: 90}}
+	jobs := []*job{{need: shared(1, 1), seconds: 100}, {need: shared(8, 1), seconds: 90}}
 	for range 140 {
 		jobs = append(jobs, &job{need: shared(1, 1), seconds: 7})
 	}
@@ -56,5 +56,17 @@ func TestShortJobsDoNotKeepALongOneFromItsCores(t *testing.T) {
 	// Seven at a time pass it for 98 s, and the last 42 follow it.
 	if place := slices.Index(order, jobs[1]); place != 1+7*14 || took != 100+90+6*7 {
 		t.Errorf("it started after %d jobs, and all took %v s", place, took)
+	}
+}
+
+func TestJobsThatJudgeTimeRunBeforeTheMachineIsFull(t *testing.T) {
+	jobs := []*job{{need: shared(1, 1), seconds: 100}}
+	for range 4 {
+		jobs = append(jobs, &job{need: quiet(4), seconds: 10})
+	}
+	var order []*job
+	play(t, jobs, 8, func(j *job) float64 { order = append(order, j); return j.seconds })
+	if place := slices.Index(order, jobs[0]); place != 4 {
+		t.Errorf("the longest job started after %d of the 4 quiet ones", place)
 	}
 }

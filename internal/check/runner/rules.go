@@ -17,10 +17,11 @@ type need struct {
 	busy     float64 // it keeps so many of them busy. Other jobs get the rest.
 	parallel int     // how many of its tests or subtests may run at once
 	yields   bool    // it only computes, so the jobs beside it come first
+	first    bool    // it judges a time limit, so it runs before the others fill the machine
 }
 
 // quiet cores have nothing else on them. They are for tests that judge a time limit.
-func quiet(cores int) need { return need{cores: cores, busy: float64(cores), parallel: 6} }
+func quiet(cores int) need { return need{cores: cores, busy: float64(cores), parallel: 6, first: true} }
 
 func shared(busy float64, parallel int) need {
 	return need{cores: lane, busy: busy, parallel: parallel}
@@ -52,7 +53,7 @@ var declared = []rule{
 	these(quiet(4), `^race internal/node/peer `, `ASlow(Import|Export)IsAnswered`, `AConflictOfManyPatchesIsListedInTime`, `AnEditCostsANodesHandlers`),
 	these(quiet(2), `PurgingOneConflict`, `ASiteWhoseLoopHangs`, `ASiteWithA(Full|Hung)Disk`,
 		`ANeighbourTakesTheShards`, `ANodeThatIsSlowToOpenItsDisk`, `WhileASiteIsSlow`, `ACutOffSiteServesReadsBeside`, `AVersionIsNamedThough`, `AStopThatRunsOut`),
-	these(need{cores: 2, busy: 2, parallel: 1}, `^race internal/(node/feed|lab) `, `SalvageDoesNotLinger`, `TestReadOutlivesAKill`, `NoNodeAllowsChangesByAnOldList`,
+	these(need{cores: 2, busy: 2, parallel: 1, first: true}, `^race internal/(node/feed|lab) `, `SalvageDoesNotLinger`, `TestReadOutlivesAKill`, `NoNodeAllowsChangesByAnOldList`,
 		`ALargeReadDoesNotWaitBehind`, `EditThatWaitsInItsReplica`, `ThePoolIsNotStaleWhileAShardMoves`, `EditsThatCrowdShareRequests`),
 
 	// Long tests that judge memory under a flood.
