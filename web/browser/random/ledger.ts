@@ -35,6 +35,7 @@ export class Ledger {
   private put = new Tally();
   private saved = new Tally();
   private chosen = new Map<string, Tally>();
+  private aimedLate = new Map<string, string>();
   private steps: string[] = [];
   private started = Date.now();
 
@@ -61,6 +62,14 @@ export class Ledger {
     this.chosen.get(author)!.add(letters);
   }
 
+  /**
+   * Someone had just seen these at the place that they then deleted. Their edit may repeat the deletion of such a letter,
+   * once it has gone from the text, so this never excuses a loss. See journal/bugs/0.4/late-keys.md.
+   */
+  aimLate(author: string, letters: string): void {
+    this.aimedLate.set(author, (this.aimedLate.get(author) ?? "") + letters);
+  }
+
   hasChosen(author: string, letter: string): boolean {
     return !!this.chosen.get(author)?.of(letter);
   }
@@ -78,10 +87,14 @@ export class Ledger {
     const [present, waiting, inserted] = [new Tally(text), new Tally(suggested), new Tally()];
     const faults: string[] = [];
     const blame = (letters: string[], what: string) => letters.length > 0 && faults.push(`${letters.join("")} ${what}`);
-    for (const { id, author, patches } of history) {
-      inserted.add((patches ?? []).map((patch) => patch.inserted).join(""));
-      const deleted = lettersOf((patches ?? []).map((patch) => patch.deleted).join(""));
-      const unchosen = deleted.filter((letter) => !this.hasChosen(author, letter));
+    const gone = new Set<string>();
+    for (const { id, author, patches } of history.toReversed()) {
+      const [deleted, put] = [(patches ?? []).map((patch) => patch.deleted), (patches ?? []).map((patch) => patch.inserted)];
+      inserted.add(put.join(""));
+      const isLate = (letter: string) => gone.has(letter) && !!this.aimedLate.get(author)?.includes(letter);
+      const unchosen = lettersOf(deleted.join("")).filter((letter) => !this.hasChosen(author, letter) && !isLate(letter));
+      for (const letter of lettersOf(deleted.join(""))) gone.add(letter);
+      for (const letter of lettersOf(put.join(""))) gone.delete(letter);
       blame(unchosen, `was deleted by ${id}, though ${author} never chose it`);
     }
     const timesChosen = (letter: string) => [...this.chosen.values()].reduce((sum, tally) => sum + tally.of(letter), 0);

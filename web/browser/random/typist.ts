@@ -115,9 +115,11 @@ export class Typist {
   }
 
   private async select(count: number): Promise<void> {
-    const chosen = await this.page.evaluate(([place, count]) => witness.select(place, count), [this.place(), count]);
+    const select = ([place, count]: number[]) => ({ chosen: witness.select(place, count), ...witness.testify() });
+    const { chosen, aimedLate } = await this.page.evaluate(select, [this.place(), count]);
     if (chosen !== "") this.tell(`selects ${chosen}`);
     this.ledger.choose(this.name, chosen);
+    this.ledger.aimLate(this.name, aimedLate);
   }
 
   /** She pauses over a selection, which gives others time to write in it. */
@@ -163,9 +165,10 @@ export class Typist {
 
   private async erase(times: number): Promise<void> {
     await this.press(...Array<string>(times).fill(this.random.oneIn(2) ? "Backspace" : "Delete"));
-    const { aimedAt } = await this.page.evaluate(() => witness.testify());
+    const { aimedAt, aimedLate } = await this.page.evaluate(() => witness.testify());
     if (aimedAt !== "") this.tell(`aimed at ${aimedAt}`);
     this.ledger.choose(this.name, aimedAt);
+    this.ledger.aimLate(this.name, aimedLate);
   }
 
   private async cutAndPaste(): Promise<void> {

@@ -4,6 +4,8 @@
 export interface Testimony {
   /** The letters that a deleting key found beside the cursor. */
   aimedAt: string;
+  /** The letters that the same keys, or the selection, would have found in the text as it was drawn a moment earlier. */
+  aimedLate: string;
   /** What undo and redo took out, and brought back. */
   undone: string;
   restored: string;
@@ -30,9 +32,13 @@ declare global {
 
 /** It is sent to the browser as text, so it can use nothing from outside itself. */
 export function installWitness(): void {
-  const silent = (): Testimony => ({ aimedAt: "", undone: "", restored: "", clipboard: "" });
+  const silent = (): Testimony => ({ aimedAt: "", aimedLate: "", undone: "", restored: "", clipboard: "" });
   const everDrawn = new Set<string>();
   let testimony = silent();
+  /** A person may still be acting on what was drawn this long before they put the cursor there. */
+  const readingMs = 2000;
+  let drawings: { text: string; until: number }[] = [];
+  let selected = { places: [] as { text: string; from: number; to: number }[], keysSince: 0 };
 
   const root = () => document.querySelector<HTMLElement>(".ProseMirror");
   const pick = <T>(items: T[], place: number): T | undefined => items[Math.floor(place * items.length)];
@@ -58,8 +64,23 @@ export function installWitness(): void {
     const selection = getSelection()!;
     if (selection.rangeCount === 0 || letters().some(({ node, offset }) => isSelected(node, offset))) return;
     const isBefore = ({ node, offset }: { node: Text; offset: number }) => selection.getRangeAt(0).comparePoint(node, offset + 1) <= 0;
+    const count = ++selected.keysSince;
+    for (const { text, from, to } of [...selected.places, ...earlierPlaces()])
+      testimony.aimedLate += backwards ? text.slice(Math.max(0, to - count), to) : text.slice(from, from + count);
     testimony.aimedAt += (backwards ? letters().findLast(isBefore) : letters().find((letter) => !isBefore(letter)))?.letter ?? "";
   };
+  /** Where the selection is in each recent drawing: between the nearest letters outside it which that drawing has too. */
+  const earlierPlaces = () => {
+    const range = getSelection()!.getRangeAt(0);
+    const outside = letters().filter(({ node, offset, letter }) => isUnique(letter) && !isSelected(node, offset));
+    const split = outside.filter(({ node, offset }) => range.comparePoint(node, offset + 1) <= 0).length;
+    return drawings.map(({ text }) => {
+      const isIn = ({ letter }: { letter: string }) => text.includes(letter);
+      const [left, right] = [outside.slice(0, split).findLast(isIn), outside.slice(split).find(isIn)];
+      return { text, from: left ? text.indexOf(left.letter) + 1 : 0, to: right ? text.indexOf(right.letter) : text.length };
+    });
+  };
+  const isUnique = (letter: string) => /[\u4e00-\u9fff]/.test(letter);
   const isSelected = (node: Text, offset: number) =>
     [offset, offset + 1].every((end) => getSelection()!.getRangeAt(0).comparePoint(node, end) === 0);
   const noteUndo = () => {
@@ -76,7 +97,13 @@ export function installWitness(): void {
   };
   addEventListener("keydown", noteKey, { capture: true });
   addEventListener("cut", (event) => (testimony.clipboard = event.clipboardData!.getData("text/plain")));
-  const noteDrawn = () => [...(root()?.textContent ?? "")].forEach((letter) => everDrawn.add(letter));
+  const noteDrawn = () => {
+    for (const letter of root()?.textContent ?? "") everDrawn.add(letter);
+    const [text, last] = [root() ? [...spell(letters())].filter(isUnique).join("") : "", drawings.at(-1)];
+    if (text === "" || text === last?.text) return;
+    if (last) last.until = performance.now();
+    drawings.push({ text, until: Infinity });
+  };
   new MutationObserver(noteDrawn).observe(document, { subtree: true, childList: true, characterData: true });
 
   const witness: Witness = {
@@ -92,6 +119,9 @@ export function installWitness(): void {
       const last = chosen.at(-1);
       if (last) setSelection(first.node, first.offset, last.node, last.offset + 1);
       else setSelection(first.node, first.offset + 1, first.node, first.offset + 1);
+      drawings = drawings.filter(({ until }) => performance.now() - until < readingMs);
+      selected = { places: earlierPlaces(), keysSince: 0 };
+      if (last) for (const { text, from, to } of selected.places) testimony.aimedLate += text.slice(from, to);
       return getSelection()!.getRangeAt(0).toString();
     },
     input(data) {
