@@ -30,7 +30,20 @@ async function picture({ page, troubles }: Person, name: string): Promise<void> 
 }
 
 const card = ({ page }: Person, words: string) => page.locator(".margin .card", { hasText: words });
-const press = (person: Person, words: string, button: string) => card(person, words).locator(`button:text-is("${button}")`).click();
+
+/** Firefox's driver checks that a button is not dim and only then scrolls, which may bring it to a place that takes no press yet. */
+async function press(person: Person, words: string, label: string): Promise<void> {
+  const button = card(person, words).locator(`button:text-is("${label}")`);
+  await button.click({ trial: true });
+  await button.click();
+}
+
+/** The cards move when the answer comes, which may be well after the key. */
+async function stepTo(person: Person, words: string): Promise<void> {
+  await person.press("F8");
+  await card(person, words).and(person.page.locator(".active")).waitFor();
+}
+
 const tool = ({ page }: Person, label: string) => page.click(`.review-bar button:text-is("${label}")`);
 
 /** Each browser has a cluster of its own, so that one can cut a site off while the other works. */
@@ -149,13 +162,13 @@ function story(stage: Stage): void {
     await cy.press("Control+Enter");
     await cy.reload();
     await cy.page.waitForSelector(".unsent >> text=quarterly");
-    await cy.press("F8");
+    await stepTo(cy, "45 days to pay");
     await press(cy, "45 days to pay", "Reject");
+    await card(cy, "45 days to pay").locator('button:text-is("Saving…")').waitFor();
     await picture(cy, `${engine}-cut-off`);
 
     await ada.page.bringToFront();
-    await ada.press("F8");
-    await card(ada, "45 days to pay").waitFor();
+    await stepTo(ada, "45 days to pay");
     await picture(ada, `${engine}-suggestions`);
     await press(ada, "45 days to pay", "Accept");
     await press(ada, "partner's approval", "Reject");

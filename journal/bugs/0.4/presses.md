@@ -32,3 +32,9 @@ Chosen: three rules, none of which a control has to ask for.
 400 ms is a choice, not a measurement: above a person's reaction time, and below the pace of someone who reads each card. Switches, menus and `data-repeats` controls are exempt.
 
 The tests are in `web/browser/presses.test.ts`. They hold the events' clock still, so a slow machine cannot turn a quick press into a deliberate one.
+
+## A test that pressed before its card had come
+
+On a crowded machine, the story in `web/browser/review.test.ts` lost Cy's Reject in Firefox. A log of the page's events showed why, in 12 of 16 rounds on one core.
+The test pressed F8 and clicked at once. The driver found the button ready, the step then moved the cards, the driver scrolled the margin, and it pressed some 0.1 to 0.2 s after the button had come to a place that another had left.
+The button was dim by then, and no person could have aimed at it, so the guard was right. The test now waits for the card to be active, scrolls before it asks whether a button is ready, and checks that the press was taken.
