@@ -351,6 +351,11 @@ type FormatStatus struct {
 	HeldBy []string `json:"held_by,omitzero"`
 }
 
+type GivenUp struct {
+	Shares int `json:"shares"`
+	Lifts  int `json:"lifts"`
+}
+
 type Heading struct {
 	Level int    `json:"level"`
 	Label string `json:"label,omitzero"` // its computed clause number, which is not in the text
@@ -1149,6 +1154,7 @@ type Status struct {
 	Backfilled        bool          `json:"backfilled"`
 	FullCopyInSeconds int64         `json:"full_copy_in_seconds,omitzero"`
 	Restores          []string      `json:"restores,omitzero"`
+	AccessGivenUp     *GivenUp      `json:"access_given_up,omitzero"`
 	Format            FormatStatus  `json:"format"`
 	Memory            MemoryStatus  `json:"memory"`
 	Disk              DiskStatus    `json:"disk"`
