@@ -202,11 +202,14 @@ function story(stage: Stage): void {
 
     await ada.page.click('.toolbar button:text-is("File")');
     await ada.page.click(".menu >> text=our own copy");
-    const part = (name: string) => unzip(readFileSync(`${stage.downloads}/${readdirSync(stage.downloads)[0]}`), name);
-    const body = await eventually(async () => part("word/document.xml"));
+    // Firefox renames the file when it is whole, so it is read once.
+    const [body, comments] = await eventually(async () => {
+      const file = readFileSync(`${stage.downloads}/${readdirSync(stage.downloads)[0]}`);
+      return [unzip(file, "word/document.xml"), unzip(file, "word/comments.xml")];
+    });
     assert.match(body, /<w:del [^>]*w:author="Cy Okafor".*?>monthly<.*?<w:ins [^>]*w:author="Cy Okafor".*?>quarterly</s);
     assert.equal(body.match(/<w:ins /g)!.length, 1);
-    assert.match(part("word/comments.xml"), /Cy Okafor.*disputed amounts\?.*Ada Lindqvist.*only undisputed ones/s);
+    assert.match(comments, /Cy Okafor.*disputed amounts\?.*Ada Lindqvist.*only undisputed ones/s);
 
     await card(ada, "disputed amounts").click();
     await press(ada, "disputed amounts", "Resolve");
