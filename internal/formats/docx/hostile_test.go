@@ -17,6 +17,8 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/structure/operation"
 	"quillmesh.dev/quillmesh/internal/core/structure/property"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
+	"quillmesh.dev/quillmesh/internal/formats/docx/internal/markup"
+	"quillmesh.dev/quillmesh/internal/formats/docx/internal/reading"
 	"quillmesh.dev/quillmesh/internal/problem"
 	"quillmesh.dev/quillmesh/internal/prose"
 )
@@ -169,7 +171,7 @@ func FuzzArchive(f *testing.F) {
 	f.Add([]byte(readFile(f, "testdata/docxodus-xref-footnotes.docx")))
 	f.Fuzz(func(t *testing.T, file []byte) {
 		if imported, err := Import(context.Background(), file, false, unlimited); err == nil {
-			opened{TB: t, sites: start(imported.edit())}.exportAt(0, true)
+			opened{TB: t, sites: start(importEdit(imported))}.exportAt(0, true)
 		}
 	})
 }
@@ -193,7 +195,7 @@ func TestMemoryForReadingPartsIsCounted(t *testing.T) {
 			return nil
 		})
 		if err == nil {
-			reserved = min(reserved, vocab.PackageBytes(start(imported.edit()).Open(0).Sheet, ""))
+			reserved = min(reserved, vocab.PackageBytes(start(importEdit(imported)).Open(0).Sheet, ""))
 		}
 		if reserved < 10<<20 {
 			t.Errorf("%s: only %d bytes were counted", name, reserved)
@@ -220,7 +222,7 @@ func TestACleanExportKeepsNothingOfWordsThatAreGone(t *testing.T) {
 			`<w:hyperlink xmlns:r="r" r:id="link` + id + `"><w:r><w:t>.</w:t></w:r></w:hyperlink></w:p>`
 	}
 	related := func(id, kind, target string) string {
-		return `<Relationship Id="` + id + `" Type="` + officeRelationship + kind + `" Target="` + target + `"/></Relationships>`
+		return `<Relationship Id="` + id + `" Type="` + markup.OfficeRelationship + kind + `" Target="` + target + `"/></Relationships>`
 	}
 	parts := partsOf(t, bodyFile(clause("Agreed", "1")+clause("Fallback", "2")+"<w:p/>"))
 	for part, additions := range map[string][]string{
@@ -287,7 +289,7 @@ func TestWhatListsRepeatIsCounted(t *testing.T) {
 		for _, pin := range imported.Pins {
 			built += len(pin.Data)
 		}
-		if definitionCopies*built > reserved {
+		if reading.DefinitionCopies*built > reserved {
 			t.Errorf("%s: it built %d bytes of pins, and reserved %d", name, built, reserved)
 		}
 	}
@@ -339,7 +341,7 @@ func TestManyThingsAtOnePlaceDoNotMultiplyTheWork(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			opened{TB: t, sites: start(imported.edit())}.editionAt(0, Outgoing)
+			opened{TB: t, sites: start(importEdit(imported))}.editionAt(0, Outgoing)
 			runtime.ReadMemStats(&after)
 			return after.TotalAlloc - before.TotalAlloc
 		}

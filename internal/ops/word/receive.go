@@ -75,7 +75,7 @@ func (o *Ops) receiveHere(ctx context.Context, q Receiving) (Received, error) {
 			theirs, err := returned()
 			ours, failure := sent()
 			if err = cmp.Or(err, failure); err == nil && !q.Force {
-				if err = theirs.CheckAnswers(ours, turn.Mark, doc); err == nil && !isRepeat {
+				if err = docx.CheckAnswers(theirs, ours, turn.Mark, doc); err == nil && !isRepeat {
 					err = s.checkNotOurs(ctx, q, theirs, doc)
 				}
 			}
@@ -109,8 +109,8 @@ type Recognised struct {
 
 // recognise reads the marks here, and sends only those on.
 func (o *Ops) recognise(ctx context.Context, q Receiving) (Recognised, error) {
-	endTurn, err := o.work.TakeTurn(ctx, q.Caller)
-	defer endTurn()
+	freeSlot, err := o.work.TakeSlot(ctx, q.Caller)
+	defer freeSlot()
 	if err != nil {
 		return Recognised{}, err
 	}
