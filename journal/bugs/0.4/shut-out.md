@@ -23,3 +23,7 @@ A field in the wall's answer would have told an administrator of documents beyon
 The Groups box had `width: 0` from `.row input`, inside a wrapper that did not grow.
 
 The tests are `web/browser/shut-out.test.ts` and `TestAShareThatWasMadeTwiceEndsAndAWallOnNothingWarns`.
+
+## A key that was lost after signing in again
+
+On a crowded machine the test once saved "Minetoo" for "Mine too". By reading, a dialog that is brought back had been opened from the page's body, so Escape left the focus there until the dialog's `close` event. The text now has the focus before the dialog is shown again, as it had the first time.

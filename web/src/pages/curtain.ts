@@ -11,7 +11,7 @@ let watcher: MutationObserver | undefined;
  * Shows a plain page instead, and returns the way to bring everything back as it was, with what the person had typed into it.
  * Whatever its parts add in between, such as a notice that quotes the text, waits behind the curtain too.
  */
-export function drawCurtain(...plainPage: Parameters<typeof showPage>): () => void {
+export function drawCurtain(...plainPage: Parameters<typeof showPage>): (focusText?: () => void) => void {
   const { body, title, activeElement } = document;
   const hidden = [...body.childNodes];
   const scrolled = [...body.querySelectorAll("*")].filter((element) => element.scrollTop > 0).map((of) => ({ of, top: of.scrollTop }));
@@ -24,13 +24,14 @@ export function drawCurtain(...plainPage: Parameters<typeof showPage>): () => vo
   watcher.observe(body, { childList: true });
 
   const own = watcher;
-  return () => {
+  return (focusText) => {
     if (watcher !== own) return; // A later curtain has been drawn over this one.
     watcher?.disconnect();
     body.replaceChildren(...hidden);
     document.title = title;
     for (const dialog of body.querySelectorAll<HTMLDialogElement>(":scope > dialog[open]")) {
       dialog.removeAttribute("open"); // It has ceased to be modal, and closing it would end it.
+      focusText?.(); // Closing the dialog then gives the focus back at once, so the next key is not lost.
       dialog.showModal();
     }
     for (const { of, top } of scrolled) of.scrollTop = top;

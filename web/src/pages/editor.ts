@@ -228,7 +228,7 @@ class EditorPage implements Host {
     this.session.refusal = undefined;
     if (bar) return this.shutOut(bar);
     this.isShutOut = false;
-    bringBack();
+    bringBack(() => this.view.focus());
     if (document.activeElement?.matches("body, .ProseMirror")) this.view.focus();
   }
 
