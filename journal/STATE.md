@@ -1,6 +1,6 @@
 # The state
 
-Release 0.4 is being made in four stages. **The first is done:** the losses, leaks and silently wrong answers of 0.3.1 (624dc21e), and the ground for the work that follows. No speed work has begun.
+Release 0.4 is being made in four stages. **The first is done but for two new finds** (1 and 2 below), which come before any speed work. It took the losses, leaks and silently wrong answers of 0.3.1 (624dc21e), and the ground for the work that follows. No speed work has begun.
 
 | stage | work | state |
 | --- | --- | --- |
@@ -23,11 +23,13 @@ Release 0.4 is being made in four stages. **The first is done:** the losses, lea
 
 The [known issues](../docs/known-issues/README.md) have each. These matter most:
 
-1. **A loss, by reading only.** A site returns to a machine with a fast clock that it had left, a second site has lost its disk, and no site that knows the true view is active: [given-up disks](bugs/0.4/given-up-disks.md). That is two bad disks, so it stands in the limits. The model has no clocks or timelines, and so cannot show it.
-2. **`one-wipe-waits`.** Three of six starved clusters of six nodes waited for an override, as 0.3.1 does. Nothing was lost. Why the shards are not given back is not traced.
-3. **Wordings that are listed, but can be inexact:** `slow-retyping`, and a partial retype by someone who types first.
-4. **`counsel-10`:** a clause that they move and reword, and that we have changed, can be accepted twice over.
-5. **`set-aside-1`** makes about one simulator seed in a thousand fail, with a false warning and no loss. `make sim` will meet it.
+1. **`composing-1`,** seen once and not explained: an input method's edit deleted a colleague's newest letters, which would break promise 7. [What was tried](bugs/0.4/late-keys.md#seen-once-and-not-explained). Nobody has tried it on 0.3.1.
+2. **`common-cut-1`:** formatting that races with a cut of common words is lost, unlisted, when they are pasted. [A fix that costs too much, and a simpler idea](bugs/0.4/common-cut-1.md).
+3. **A loss, by reading only.** A site returns to a machine with a fast clock that it had left, a second site has lost its disk, and no site that knows the true view is active: [given-up disks](bugs/0.4/given-up-disks.md). That is two bad disks, so it stands in the limits. The model has no clocks or timelines, and so cannot show it.
+4. **`one-wipe-waits`.** Three of six starved clusters of six nodes waited for an override, as 0.3.1 does. Nothing was lost. Why the shards are not given back is not traced.
+5. **Wordings that are listed, but can be inexact:** `slow-retyping`, and a partial retype by someone who types first.
+6. **`counsel-10`:** a clause that they move and reword, and that we have changed, can be accepted twice over.
+7. **`set-aside-1`** makes about one simulator seed in a thousand fail, with a false warning and no loss. `make sim` will meet it.
 
 ## Checks
 

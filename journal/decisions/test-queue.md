@@ -65,3 +65,16 @@ But a replica publishes its counters at its first step after 50 ms have passed, 
 
 The lab's links can now lose a connection's bytes from a given word on (`Cluster.Snag`), so no snapshot arrives until the last reset. The test also demands that none was installed, which it had only assumed. Its limit, links and load are the same.
 With a sleep of 150 ms before each reset, which is longer than the link, it still passes.
+
+## One queue again, with the timed tests first
+
+With 0.4's tests there are 613 jobs. They declare about 31,000 core-seconds, of which 14,000 are quiet cores that stand idle for over half their time. So no order can come near twelve minutes on 32 cores.
+
+| tried | result |
+| --- | --- |
+| Two stages, as in 0.3.1 | 1,178 s, with fewer tests |
+| One queue, longest first, while other work took about seven cores | The cores were 90% busy, and it was not done after 22 minutes. `TestALostRequestForChunksIsRepeatedInTime` took 3.2 s against its 3, on eight cores that other work shared. |
+| **One queue, the jobs with quiet cores first** | Chosen. They run beside each other, as in the old second stage, and the rest fill the cores as they end. [The state](../STATE.md) has its time. |
+| Jobs that only compute at idle priority, on the quiet cores too | Not tried. By the sums it is the only way to twelve minutes without dropping a test, but those cores would no longer be quiet. |
+
+Tests that judge only answers have given up their quiet cores, and the two longest that only compute run four seeds at once. [The twins](twins.md) catch the timed tests' regressions without a clock, so the timed ones could now run daily and not on every change. That would be less strict, so we have not done it.
