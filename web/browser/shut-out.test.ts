@@ -81,6 +81,7 @@ test("with security on", async (t) => {
     assert.equal(await page.locator("dialog:modal").getByLabel("Address").inputValue(), "example.org");
     assert.deepEqual([await scrolled(), await page.title()], [top, "Secret deal · Quillmesh"]);
     await ada.press("Escape");
+    await page.waitForSelector(".ProseMirror:focus"); // A dialog's close event comes a frame after the key.
     await ada.type(" too");
     await eventually(async () => assert.match((await (await call("GET", "docs/revoked?fresh=true")).json()).text, /\nMine too$/));
     assert.deepEqual(ada.troubles, []);

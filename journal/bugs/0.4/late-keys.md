@@ -22,10 +22,11 @@ Promise 7 holds: the person saw that letter, and no character left the text by i
 
 Such a late aim is kept apart from a choice. It excuses a deletion only if an earlier entry of the history has deleted that letter, and nothing has put it back. It never counts against a loss.
 So for every letter that is in the text, the check is as it was. `web/browser/late-keys.test.ts` stages both cases, shows that the old record blames them, and holds the ledger to those limits.
+The first draft counted letters that the person had just deleted themselves, and so fell short of a run of Backspaces beside them. They are now left out of the drawings.
 
 ## Seen once, and not explained
 
-With a shorter text and agents that always replace, twice as often, one run in four lost letters in another way. It was a Word document on a starved machine, at seed 30.
+With a shorter text and agents that always replace, twice as often, one of 12 runs lost letters in another way. It was a Word document on a starved machine, at seed 30.
 Ada's suggestion of four letters was accepted 0.1 s before Bo selected across a paragraph's end, without them. He composed 0.5 s later.
 His ordinary edit, not a rival, then deleted those four letters, and kept the input method's first "k" before the finished words. So the composition had been broken off.
 An edit or an accepted suggestion within such a selection, followed by composing, spared the words in all 8 staged cases. Not tried: words that arrive during the composition, or while their suggestion is still drawn.

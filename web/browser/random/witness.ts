@@ -38,7 +38,7 @@ export function installWitness(): void {
   /** A person may still be acting on what was drawn this long before they put the cursor there. */
   const readingMs = 2000;
   let drawings: { text: string; until: number }[] = [];
-  let selected = { places: [] as { text: string; from: number; to: number }[], keysSince: 0 };
+  let selected = { places: [] as { text: string; from: number; to: number }[], keysSince: 0, letters: "" };
 
   const root = () => document.querySelector<HTMLElement>(".ProseMirror");
   const pick = <T>(items: T[], place: number): T | undefined => items[Math.floor(place * items.length)];
@@ -67,7 +67,9 @@ export function installWitness(): void {
     const count = ++selected.keysSince;
     for (const { text, from, to } of [...selected.places, ...earlierPlaces()])
       testimony.aimedLate += backwards ? text.slice(Math.max(0, to - count), to) : text.slice(from, from + count);
-    testimony.aimedAt += (backwards ? letters().findLast(isBefore) : letters().find((letter) => !isBefore(letter)))?.letter ?? "";
+    const beside = (backwards ? letters().findLast(isBefore) : letters().find((letter) => !isBefore(letter)))?.letter ?? "";
+    testimony.aimedAt += beside;
+    selected.letters += beside;
   };
   /** Where the selection is in each recent drawing: between the nearest letters outside it which that drawing has too. */
   const earlierPlaces = () => {
@@ -120,7 +122,10 @@ export function installWitness(): void {
       if (last) setSelection(first.node, first.offset, last.node, last.offset + 1);
       else setSelection(first.node, first.offset + 1, first.node, first.offset + 1);
       drawings = drawings.filter(({ until }) => performance.now() - until < readingMs);
-      selected = { places: earlierPlaces(), keysSince: 0 };
+      // What the person has deleted themselves, they know to have gone.
+      const deleted = without(selected.letters, spell(all));
+      for (const drawing of drawings) drawing.text = without(drawing.text, deleted);
+      selected = { places: earlierPlaces(), keysSince: 0, letters: spell(chosen) };
       if (last) for (const { text, from, to } of selected.places) testimony.aimedLate += text.slice(from, to);
       return getSelection()!.getRangeAt(0).toString();
     },
