@@ -38,7 +38,7 @@ The [known issues](../docs/known-issues/README.md) have each. These matter most:
 | `make model`, whole | after the rule for left-seal-1 | passed. `hasBranched` came later, and was tried in a copy of the model. |
 | `make word`, with twelve real files | before the last fixes, and before `docx` was split | passed |
 | A record under faults, with security on | 10 rounds, 4 of them after the last fix to the core | [no breach](measurements/check-of-record.md), and a planted fault was caught |
-| Peak on real legal prose | midway | [every answer right, and as fast as 0.3.1](measurements/peak-after-the-gate.md) |
+| Peak on real legal prose | timed midway, and checked again at the end | [every answer right, and as fast as 0.3.1](measurements/peak-after-the-gate.md) |
 | An independent attempt on each group of fixes | once each | [the records](measurements/README.md#the-fixes-of-04) |
 
 Not run: `make mutants`, `make sim`, Word itself, and real providers. The mends that the independent checks made were read by someone else, but had no second attempt.

@@ -73,7 +73,7 @@ With 0.4's tests there are 613 jobs. They declare about 31,000 core-seconds, of 
 | tried | result |
 | --- | --- |
 | Two stages, as in 0.3.1 | 1,178 s, with fewer tests |
-| One queue, longest first, while other work took about seven cores | The cores were 90% busy, and it was not done after 22 minutes. `TestALostRequestForChunksIsRepeatedInTime` took 3.2 s against its 3, on eight cores that other work shared. |
+| One queue, longest first, while other work took about seven cores | The cores were 90% busy, and it took 28 minutes. `TestALostRequestForChunksIsRepeatedInTime` took 3.2 s against its 3, on eight cores that other work shared. |
 | **One queue, the jobs with quiet cores first** | Chosen. They run beside each other, as in the old second stage, and the rest fill the cores as they end. [The state](../STATE.md) has its time. |
 | Jobs that only compute at idle priority, on the quiet cores too | Not tried. By the sums it is the only way to twelve minutes without dropping a test, but those cores would no longer be quiet. |
 

@@ -15,3 +15,8 @@ The builds took turns on 32 cores of an AMD EPYC that ran nothing else. Every ru
 | the busiest node's cores | 1.22, 1.11, 1.21 | 1.20, 1.12, 1.19 |
 
 The two cannot be told apart. This document has no formatting, so it has no races to check. [With formatting under load](check-of-looks.md) a node took about a quarter more CPU, on a crowded machine.
+
+## Again, on the stage's last build
+
+375dfd5c and 624dc21e again passed every check in three runs each. The host starved the machine in five of the six, for 284 to 507 s of waiting cores a run, so their times say nothing.
+The p99 of an acknowledgement was 1,841, 531 and 601 ms above the floor for the new build, and 5.6, 539 and 642 for the old.
