@@ -35,6 +35,7 @@ The [known issues](../docs/known-issues/README.md) have each. These matter most:
 
 | check | when | result |
 | --- | --- | --- |
+| `.ci/run`, from a new clone | 375dfd5c | 4,697 passed and none failed, in 1,362 s. 0.3.1 took 1,178 s with fewer tests, so **the aim of twelve minutes is missed:** [why](decisions/test-queue.md#one-queue-again-with-the-timed-tests-first). |
 | `make model`, whole | after the rule for left-seal-1 | passed. `hasBranched` came later, and was tried in a copy of the model. |
 | `make word`, with twelve real files | before the last fixes, and before `docx` was split | passed |
 | A record under faults, with security on | 10 rounds, 4 of them after the last fix to the core | [no breach](measurements/check-of-record.md), and a planted fault was caught |
@@ -46,6 +47,7 @@ The lineages of the policy list were built before they were modelled. A search o
 
 ## Working on one machine
 
+- The durations of most new tests are not recorded, so one batch of them took 537 s, and ended the run. Run `make test test-long RECORD=1` once on an idle machine.
 - Eight clones fill 65 GB of Go's build cache in an hour. Trim it only while nothing builds.
 - A whole run of the tests beside eight busy clones shows little. Stop the others first.
 - The Word tests of `make word` take over 20 minutes on crowded cores, and their limit is 30.
