@@ -42,7 +42,7 @@ const reasons: Record<ItemToCheck["reason"], string> = {
   torn: "These lines cut a table in two. Put the cursor before or behind them, and place them on that side.",
   in_cell: "An edit put these lines in a table. If they belong outside, put the cursor there, and place them.",
   new_clause: "These lines came as plain text. Give each the style of a heading or of body text, as it should be, and confirm them.",
-  unseen: "These words were moved or rewritten while somebody else formatted them. Format them again if need be.",
+  unseen: "Words here were moved, cut or rewritten while somebody else formatted them. Format them again if need be.",
   words_only: "Settling a conflict brought these words back without their formatting or cells. Give them those if need be.",
   unjudged: "The other side typed this number. Confirm it to let it follow its former clause, or remove it to keep their words.",
   removed: "Somebody removed it, and a change that had not seen that brought it back. Remove it again, or confirm it.",

@@ -3,7 +3,6 @@ package race
 import (
 	"slices"
 	"strings"
-	"sync"
 	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/core/sheet"
@@ -16,9 +15,6 @@ import (
 
 // mostSearched bounds the stretches whose words are looked for in all that was written.
 const mostSearched = 1000
-
-// mostCuts bounds the passages of one race that the list To check must look for. A long cut is pasted whole.
-const mostCuts = 20
 
 // noteLosses adds a register for each line whose formatting by some edits was lost to the patches of others.
 // It judges by the sheet that has both, since no entry says what its planner had seen.
@@ -40,8 +36,9 @@ func noteLosses(lost map[string]string, f *text.Frozen, rewriting, formatting te
 	marks := slices.DeleteFunc(slices.Clone(changed.Marks()), func(m sheet.FirstMark) bool {
 		return !m.IsStyled || read.IsListed(both, read.FormattingPrefix+string(m.Stored.ID()))
 	})
-	read.NoteMissed(lost, base, c.checkWords(changed.Stretches()), c.checkLines(marks), patches)
-	c.noteCuts(changed.Stretches(), marks, both)
+	written := c.readWritten()
+	read.NoteMissed(lost, base, c.checkWords(changed.Stretches(), written), c.checkLines(marks), patches)
+	newCuts(c, f, rewriting, both).note(changed.Stretches(), marks, written)
 }
 
 // rejoined makes one again of the patches that only some earlier ones, which led to their base, have parted.
@@ -70,8 +67,7 @@ type comparison struct {
 	lost                   map[string]string
 }
 
-func (c comparison) checkWords(stretches []sheet.Span) (doubtful []sheet.Span) {
-	written := c.readWritten()
+func (c comparison) checkWords(stretches []sheet.Span, written *written) (doubtful []sheet.Span) {
 	for i, stretch := range stretches {
 		at, words := c.deletedOf(stretch)
 		if len(words) > 0 && written.lacks(stretch.Look) {
@@ -98,30 +94,6 @@ func (c comparison) checkLines(marks []sheet.FirstMark) (doubtful []sheet.FirstM
 		}
 	}
 	return doubtful
-}
-
-// noteCuts is for the formatted words and styled lines that were only deleted, and that a later edit may paste.
-func (c comparison) noteCuts(stretches []sheet.Span, marks []sheet.FirstMark, both *sheet.Sheet) {
-	stretches, cuts := slices.Clone(stretches), 0
-	for _, m := range marks {
-		stretches = append(stretches, sheet.Span{From: m.At, To: m.At + 1})
-	}
-	left := sync.OnceValue(func() string { return c.actual.Text(0, c.actual.Len()) })
-	for _, stretch := range stretches {
-		for _, p := range deleting(c.patches, stretch.From, stretch.To) {
-			line := c.base.ParagraphAt(max(p.At, stretch.From))
-			passage := read.CutPassage(c.base, line, p)
-			if passage == "" {
-				continue
-			}
-			if cuts++; cuts > mostCuts {
-				return
-			}
-			if !read.IsLineListed(both, c.base, line) && !strings.Contains(left(), passage) {
-				read.NoteCut(c.lost, passage)
-			}
-		}
-	}
 }
 
 func linesByID(s *sheet.Sheet) map[sheet.ID][]int {

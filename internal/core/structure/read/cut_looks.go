@@ -17,18 +17,17 @@ import (
 const (
 	cutWording     = "cut" // of such a register's extent
 	longestPassage = 200
-	fewestCut      = 3   // words, unless they are whole. A part of one would soon be typed by chance
-	mostSought     = 500 // passages, each in the whole text. Any more are listed at once
+	fewestCut      = 3 // words, unless they are whole. A part of one would soon be typed by chance
 )
 
-// CutPassage gives what a patch deletes of a line, if that is enough to know it by when it is pasted.
-func CutPassage(base *sheet.Sheet, line sheet.Paragraph, p text.Patch) string {
+// MostSought bounds the passages that are looked for, each in the whole text. Any more are listed at once.
+const MostSought = 500
+
+// CutPassage gives what a patch deletes of a line, and whether that is enough to know it by when it is pasted.
+func CutPassage(base *sheet.Sheet, line sheet.Paragraph, p text.Patch) (passage string, isTelling bool) {
 	from, to := max(line.From, p.At), min(line.To, p.At+p.Delete)
-	passage := strings.TrimSpace(base.Text(from, min(to, from+longestPassage)))
-	if p.Insert != "" || len(strings.Fields(passage)) < fewestCut && !(&rewriting{base: base}).areWholeWords(from, to) {
-		return ""
-	}
-	return passage
+	passage = strings.TrimSpace(base.Text(from, min(to, from+longestPassage)))
+	return passage, len(strings.Fields(passage)) >= fewestCut || (&rewriting{base: base}).areWholeWords(from, to)
 }
 
 // NoteCut adds the register for one.
@@ -37,9 +36,9 @@ func NoteCut(values map[string]string, passage string) {
 	values[key] = raced + cut + extent{wording: cutWording}.String() + "\n" + passage
 }
 
-// IsLineListed reports whether a sheet lists a line of an earlier one, or will once that line is back.
-func IsLineListed(s, base *sheet.Sheet, line sheet.Paragraph) bool {
-	return IsListed(s, looksKey(base, line))
+// IsLineListed reports whether some new registers or a sheet list a line of an earlier one, or will once that line is back.
+func IsLineListed(values map[string]string, s, base *sheet.Sheet, line sheet.Paragraph) bool {
+	return values[looksKey(base, line)] != "" || IsListed(s, looksKey(base, line))
 }
 
 // pastedToCheck is given such registers, by their keys.
@@ -51,7 +50,7 @@ func (d *Document) pastedToCheck(cuts map[string]string) (items []Item) {
 	for i, key := range slices.Sorted(maps.Keys(cuts)) {
 		passage := cuts[key][strings.LastIndex(cuts[key], "\n")+1:]
 		it := Item{ID: key, Kind: Formatting, State: sheet.Loose.String(), Text: passage, Reason: Unseen}
-		if i >= mostSought {
+		if i >= MostSought {
 			items = append(items, it)
 		} else if before, _, found := strings.Cut(whole, passage); found {
 			from := utf8.RuneCountInString(before)

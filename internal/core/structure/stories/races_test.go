@@ -277,7 +277,7 @@ func TestFormattingThatRacedWithACutIsListedOnceItsWordsArePasted(t *testing.T) 
 }
 
 func TestFormattingThatRacedWithTheCutOfOneWordIsListedOnceThatIsPasted(t *testing.T) {
-	for length, items := range map[int]int{len("w002x"): 1, len("w002x "): 1, len("w002"): 0} {
+	for length, items := range map[int]int{len("w002x"): 1, len("w002x "): 1, len("w002"): 1} {
 		r := startRacing(1)
 		base, from := r.Docs[0].Version(), len("w001x ")
 		format := op{Op: "format", From: from, To: from + 5, Set: look{"bold": true}}
