@@ -23,10 +23,11 @@ interface Input {
   readonly selectedWithEnd: Range[];
   readonly intercept?: unknown;
   pastesPlainly: boolean;
+  announce(target: Range, composed?: string): void;
   asDrawn?(range: Range): string | undefined;
   chosenRanges(): Range[][];
   erase(side: Side, unit: Unit): void;
-  finishComposition(): boolean;
+  finishComposition(words?: string): "taken" | "drawn" | undefined;
   focus(): void;
   leaveToBrowser(change: Change): boolean;
   readSelection(): void;
@@ -79,11 +80,13 @@ function target(view: Input, drawn: EditorView, event: InputEvent): Range[] {
 
 function beforeInput(view: Input, drawn: EditorView, event: InputEvent): void {
   const type = event.inputType;
-  if (!event.cancelable || type.includes("Composition")) return;
-  const hasRedrawn = view.finishComposition();
-  view.readSelection();
-  const ranges = hasRedrawn ? view.selectedRanges : target(view, drawn, event);
   const data = event.data ?? event.dataTransfer?.getData("text/plain") ?? "";
+  const composes = type.includes("Composition");
+  if (composes || !event.cancelable) return view.announce(target(view, drawn, event)[0], composes ? data : undefined);
+  const finished = view.finishComposition(type === "insertText" ? data : undefined);
+  if (finished === "taken") return event.preventDefault();
+  view.readSelection();
+  const ranges = finished ? view.selectedRanges : target(view, drawn, event);
   if (type === "insertText" && view.leaveToBrowser({ ...ranges[0], insert: data })) return;
   event.preventDefault();
   if (type === "historyUndo") view.undo();

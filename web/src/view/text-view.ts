@@ -3,12 +3,13 @@ import type { EditorView } from "prosemirror-view";
 import type { Aim } from "../sync/aim";
 import { type Change, growth, snap } from "../sync/change";
 import { FlatText } from "../sync/flat-text";
-import { joinRanges, movePosition, moveSelected, type Range, type Side, takingIn } from "../sync/positions";
+import { joinRanges, movePosition, moveSelected, type Range, type Side, touches } from "../sync/positions";
 import { changeAt, deletedRange, type Unit, wholePoints } from "../sync/typing";
 import { h } from "../ui/dom";
 import { tell } from "../ui/frame";
 import { Arrivals } from "./arrivals";
 import { Canvas, flatRanges, type Selection, toFlatSelection } from "./canvas";
+import { Composition } from "./composition";
 import { type Decoration, Decorations, type Decorator } from "./decorations";
 import { Drag } from "./drag";
 import { History, type Move, type Travel } from "./history";
@@ -35,6 +36,8 @@ const decorationMs = 100;
 const sameStepMs = 1000;
 /** ProseMirror may read an input method's last change this long after it has finished. */
 const afterCompositionMs = 30;
+/** The code of any key that goes to an input method. */
+const inputMethodKey = 229;
 
 /**
  * Shows a flat text of any length, and lets the person edit it. The text, the selection and the undo history are
@@ -76,10 +79,9 @@ export class TextView {
   private lastKey?: { kind?: Kind; cursor: number; time: number };
   /** What the browser is about to insert by itself. */
   private expected?: Change;
-  /** What an input method has written so far. */
-  private composed?: Range;
-  /** The state before an input method began, while what it composes is held back for `intercept`. */
-  private beforeComposition?: EditorState;
+  /** What the browser has said that it is about to replace, outside a composition. It cannot be stopped. */
+  private announced?: Range;
+  private composition?: Composition;
 
   /** `typed` gets the person's sorted changes, or none for a key whose character has gone. If it throws, so does whatever made them. */
   constructor(
@@ -102,6 +104,7 @@ export class TextView {
         ...inputHandlers(this),
         keydown: (view, event) => this.keyDown(view, event),
         mousedown: (_, event) => {
+          if (this.composition) this.closeComposition();
           this.drag.press(event.shiftKey ? this.selected.anchor : undefined);
           this.clicks = event.detail;
           this.pointInto(event.shiftKey ? this.refusal : overlayAt(event));
@@ -115,7 +118,7 @@ export class TextView {
           if (this.draggedOver && this.selected.anchor === this.selected.head) this.pointInto(this.draggedOver);
         },
         compositionstart: () => this.startComposition(),
-        compositionend: () => void setTimeout(() => this.endComposition(), afterCompositionMs),
+        compositionend: (_, event) => this.closeComposition(event.data),
       },
     });
     this.scroller = new Scroller(this.dom, this.canvas.view);
@@ -161,7 +164,7 @@ export class TextView {
 
   /** While an input method composes, nothing is drawn again: the browser would start afresh and leave its words behind. */
   get composing(): boolean {
-    return this.canvas.view.composing || !!this.beforeComposition;
+    return this.canvas.view.composing || !!this.composition?.isHeld;
   }
 
   /** Reports whether the person is aiming at words that are no part of the text, and if so tells them why nothing is done. */
@@ -304,6 +307,7 @@ export class TextView {
     const cursor = snap(text, Math.min(this.selected.head, text.length));
     // The cursor is no longer by the words that the person put it by, so their next key must not land there.
     this.canvas.view.dom.blur();
+    this.composition = undefined;
     this.apply([{ from: 0, to: this.text.length, insert: text }], false);
     this.history = new History(this.text);
     this.otherSteps.startOver();
@@ -330,11 +334,33 @@ export class TextView {
     return !!this.expected;
   }
 
-  /** Takes in what an input method has just finished, which the next key's position must count. Reports whether there was any. */
-  finishComposition(): boolean {
-    const isHeld = !!this.beforeComposition && !this.canvas.view.composing;
-    if (isHeld) this.endComposition();
-    return isHeld;
+  /** Is told of input that the browser will make whatever we say. It then comes back as a transaction. */
+  announce(target: Range, composed?: string): void {
+    const seen = this.composition?.isHeld || this.hasUnseen(target) ? undefined : target;
+    if (composed !== undefined && this.composition) return this.composition.announce(composed, seen);
+    this.announced = this.finishComposition() ? undefined : seen;
+  }
+
+  /**
+   * Takes in what an input method has just finished, which the next key's position must count. Reports whether there was any.
+   * `words` are being inserted. If a composition was broken off, they are its finished words, and are taken.
+   */
+  finishComposition(words?: string): "taken" | "drawn" | undefined {
+    const { composition } = this;
+    if (!composition || this.canvas.view.composing) return undefined;
+    const takes = words !== undefined && this.isBrokenOff;
+    if (takes) {
+      composition.resume();
+      composition.announce(words);
+    }
+    if (!composition.isHeld) return (this.composition = undefined);
+    this.endComposition();
+    return takes ? "taken" : "drawn";
+  }
+
+  private get isBrokenOff(): boolean {
+    const { composition, selection } = this;
+    return !!composition?.isOpen && (composition.isHeld || (selection.from === selection.to && touches(selection, composition.span)));
   }
 
   private pointInto(refusal: Overlay | undefined): void {
@@ -406,7 +432,7 @@ export class TextView {
   }
 
   private keyDown(view: EditorView, event: KeyboardEvent): void {
-    this.finishComposition();
+    if (event.keyCode !== inputMethodKey) this.finishComposition();
     this.readSelection();
     if (this.refusal && /^(Arrow|Home|End|Page|Tab|Escape)/.test(event.key)) {
       this.pointInto(undefined);
@@ -418,36 +444,55 @@ export class TextView {
   }
 
   private press(view: EditorView, event: KeyboardEvent): boolean {
+    // ProseMirror takes any deletion in the page for this key, even that of a whole composition that is given up.
+    if (this.composition && event.key === "Backspace" && !event.isTrusted) return false;
     return this.keyHandlers.some((handle) => handle(view, event));
   }
 
   /** Takes what ProseMirror has seen the browser do: move the selection, insert at the cursor, or compose. */
   private receive(tr: Transaction): void {
     const { view } = this.canvas;
-    const state = view.state.apply(tr);
+    // With stored marks ProseMirror would take a composition to have ended, while the browser goes on with it.
+    const state = view.state.apply(tr.setStoredMarks(null));
     if (!tr.docChanged) return this.takeSelection(state, tr);
-    const change = this.expected ?? changeInParagraph(tr, this.composed ?? this.selection);
-    this.expected = undefined;
-    if (!change) return;
-    if (this.intercept || this.refusal) {
-      this.beforeComposition ??= view.state;
-      view.updateState(state);
-      if (!view.composing) this.endComposition();
+    const { composition, expected, announced } = this;
+    this.expected = this.announced = undefined;
+    const read = expected ?? changeInParagraph(tr, composition?.span ?? announced ?? this.selection);
+    const change = read && wholePoints(this.text, read);
+    if (composition && !(change && this.isDirect && composition.admit(change))) {
+      composition.isHeld = true;
+      this.canvas.follow(tr, state);
+      if (!composition.isOpen) this.closeComposition();
       return;
     }
-    const changes = [wholePoints(this.text, change)];
-    this.applyOwn(this.record(changes, "type"));
-    this.composed &&= takingIn(this.composed, changes[0]);
-    if (tr.getMeta("composition")) this.selected = toFlatSelection(state);
-    if (view.composing) view.updateState(state);
+    if (!change) return;
+    if (!composition && (change.from < change.to || !this.isDirect)) return this.takeReplacement(change, state, announced);
+    this.composition = undefined; // It has counted this change.
+    try {
+      this.applyOwn(this.record([change], "type"));
+    } finally {
+      this.composition = composition;
+    }
+    this.selected = composition?.cursorFor(toFlatSelection(state)) ?? this.selected;
+    if (view.composing) this.canvas.follow(tr, state);
     else this.draw(state);
     this.scroller.reveal(this.selected.head, "nearest");
   }
 
+  /** The browser or an extension has changed the page by itself. That may delete only what was selected, or announced. */
+  private takeReplacement({ from, to, insert }: Change, state: EditorState, announced?: Range): void {
+    const isChosen = from === to || [announced ?? [], this.selectedRanges].flat().some((range) => range.from <= from && to <= range.to);
+    this.draw(state);
+    if (isChosen) this.replace([{ from, to }], insert, "type");
+    else tell("The browser tried to change words that were not selected. They were kept.");
+  }
+
   private takeSelection(state: EditorState, tr: Transaction): void {
-    this.canvas.view.updateState(state);
-    if (this.beforeComposition) return;
-    const [was, reported] = [this.selected, toFlatSelection(state)];
+    this.canvas.follow(tr, state);
+    const [was, { composition }] = [this.selected, this];
+    // Until the person presses a key or the mouse, what a composition leaves selected is not their choice.
+    const reported = composition?.isOpen ? composition.cursorFor(toFlatSelection(state)) : toFlatSelection(state);
+    if (!reported || composition?.isHeld) return;
     this.selected = tr.getMeta("pointer") && !reported.cells ? this.drag.select(reported) : reported;
     const { anchor, head } = this.selected;
     const hasMoved = was.anchor !== anchor || was.head !== head;
@@ -463,27 +508,39 @@ export class TextView {
 
   /** The browser would itself delete whatever is still selected, so nothing may be. */
   private startComposition(): void {
+    this.expected = undefined;
     this.readSelection();
+    if (this.isBrokenOff || this.composition?.isHeld) return this.composition!.resume();
+    this.composition = undefined;
     const isCursor = () => this.selection.from === this.selection.to && !this.selected.cells;
-    if (!isCursor()) this.replace(this.selectedRanges, "", "type");
+    const wasCursor = isCursor();
+    if (!wasCursor) this.replace(this.selectedRanges, "", "type");
     const { refusal } = this;
     if (!isCursor()) this.select(this.selection.from);
     this.pointInto(refusal);
     const at = this.insertionPoint;
     if (at !== this.selected.head) this.select(at);
-    this.composed = this.selection;
+    this.composition = new Composition(this.selected.head, wasCursor);
+    // If ProseMirror is composing already, none of that has been drawn.
+    this.composition.isHeld = this.composing;
   }
 
-  /** Hands what was held back to `intercept`, as an insertion at the cursor, and draws what had to wait. */
+  private closeComposition(words?: string): void {
+    this.composition?.close(words);
+    setTimeout(() => this.endComposition(), afterCompositionMs);
+  }
+
+  /** Draws what had to wait, and puts in any words that were held back. */
   private endComposition(): void {
-    const { view } = this.canvas;
-    if (view.composing) return;
-    const before = this.beforeComposition;
-    this.beforeComposition = this.composed = undefined;
-    const grown = before ? view.state.doc.content.size - before.doc.content.size : 0;
-    const composed = grown > 0 ? view.state.doc.textBetween(before!.selection.head, before!.selection.head + grown) : "";
+    if (this.canvas.view.composing) return;
+    const held = this.composition?.isHeld ? this.composition.finish() : [];
+    this.composition = undefined;
     this.draw();
-    if (composed !== "") this.replace([{ from: this.selected.head, to: this.selected.head }], composed, "type");
+    const changes = held.map(({ from, to, insert }) => {
+      const least = changeAt(this.text.slice(from, to), insert, { from: 0, to: to - from });
+      return { ...least, from: from + least.from, to: from + least.to };
+    });
+    if (changes.length > 0 && !this.refuses()) this.type(changes, "type");
   }
 
   private record(changes: Change[], kind?: Kind, { continues, cut }: Intent = {}): Move {
@@ -522,7 +579,10 @@ export class TextView {
     for (const change of changes) {
       if (!own) this.history.follow(change);
       this.text.replace(change);
+      this.composition?.follow(change);
     }
+    // These changes cannot be drawn yet, so a position in the page is no longer one in the text.
+    if (this.composition && this.canvas.view.composing) this.composition.isHeld = true;
     this.selected = moveSelection(this.selected, changes);
     this.window.follow(changes);
     this.drag.follow(changes);
