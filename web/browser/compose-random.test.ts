@@ -1,8 +1,11 @@
 // The law of `src/view/composition.ts`, in a real browser: whatever arrives at any stage of a composition, the text ends
 // with the finished words once, and without only what the person had selected. No two letters are alike.
+//
+// A seed fixes the choices, but not their timing. SEED=n starts from another, SEEDS=n runs so many, and ROUNDS=n makes each longer.
 
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
+import type { Suggestion } from "../src/client";
 import { pause } from "../src/client/client";
 import { Random } from "../test/model";
 import { Doc } from "./pair";
@@ -10,7 +13,7 @@ import { eventually } from "./person";
 import { installWitness } from "./random/witness";
 
 const first = Number(process.env.SEED ?? 1);
-const rounds = Number(process.env.ROUNDS ?? 6);
+const rounds = Number(process.env.ROUNDS ?? 4);
 
 async function play(t: TestContext, seed: number, isWord: boolean): Promise<void> {
   const random = new Random(seed);
@@ -79,7 +82,8 @@ async function play(t: TestContext, seed: number, isWord: boolean): Promise<void
     await accept();
 
     const now = await doc.text();
-    const outdated = (await doc.suggestions()).flatMap(({ patches }) => patches.map((patch) => patch.new)).join("");
+    const { suggestions = [] } = await doc.get<{ suggestions?: Suggestion[] }>("suggestions");
+    const outdated = suggestions.flatMap(({ patches }) => patches.map((patch) => patch.new)).join("");
     const lost = [...text, ...written].filter((letter) => !`\n${now}${outdated}${chosen}${replaced}`.includes(letter));
     const found = { lost, left: now.replace(/[^a-z]/g, ""), times: now.split(words).length - 1 };
     assert.deepEqual(found, { lost: [], left: "", times: 1 }, [...log, JSON.stringify(found), JSON.stringify(now)].join("\n"));

@@ -29,4 +29,4 @@ The first draft counted letters that the person had just deleted themselves, and
 With a shorter text and agents that always replace, twice as often, one of 12 runs lost letters in another way. It was a Word document on a starved machine, at seed 30.
 Ada's suggestion of four letters was accepted 0.1 s before Bo selected across a paragraph's end, without them. He composed 0.5 s later.
 His ordinary edit, not a rival, then deleted those four letters, and kept the input method's first "k" before the finished words. So the composition had been broken off.
-An edit or an accepted suggestion within such a selection, followed by composing, spared the words in all 8 staged cases. Not tried: words that arrive during the composition, or while their suggestion is still drawn.
+An edit or an accepted suggestion within such a selection, followed by composing, spared the words in all 8 staged cases. [It was followed up later](composing-1.md).

@@ -2,7 +2,7 @@ import { Fragment, type Node, Slice } from "prosemirror-model";
 import { EditorState, TextSelection, type Transaction } from "prosemirror-state";
 import { CellSelection, cellAround, inSameTable, tableEditing } from "prosemirror-tables";
 import { ReplaceStep } from "prosemirror-transform";
-import { DecorationSet, type DirectEditorProps, EditorView } from "prosemirror-view";
+import { type DirectEditorProps, EditorView } from "prosemirror-view";
 import type { Range } from "../sync/positions";
 import type { Decorations } from "./decorations";
 import { Places } from "./places";
@@ -22,16 +22,13 @@ export class Canvas {
   /** The ranges that are drawn. A line is drawn with its line end, and the last counts as having one. */
   ranges: Range[] = [];
 
-  private drawn = DecorationSet.empty;
-  private keepsDecorations = false;
-
   constructor(parent: HTMLElement, decorations: Decorations, props: Omit<DirectEditorProps, "state">) {
     this.view = new EditorView(parent, {
       ...props,
       state: EditorState.create({ schema, plugins: [tableEditing()] }),
       domParser,
       nodeViews: { gap: gapView },
-      decorations: (state) => (this.keepsDecorations ? this.drawn : (this.drawn = decorations.draw(state.doc, this.ranges))),
+      decorations: (state) => decorations.draw(state.doc, this.ranges),
     });
   }
 
@@ -46,18 +43,7 @@ export class Canvas {
     const wanted = toDocSelection(tr.doc, selection);
     if (!wanted.eq(tr.selection)) tr.setSelection(wanted);
     this.ranges = ranges;
-    this.keepsDecorations = false;
     this.view.updateState(base.apply(tr));
-  }
-
-  /**
-   * Goes on to the state that a transaction of the browser's has led to. While that composes, the decorations only move
-   * with it. A widget that changed sides with the composed letters would make the browser lose them.
-   */
-  follow(tr: Transaction, state: EditorState): void {
-    this.keepsDecorations = this.view.composing;
-    if (this.keepsDecorations) this.drawn = this.drawn.map(tr.mapping, state.doc);
-    this.view.updateState(state);
   }
 }
 

@@ -461,7 +461,7 @@ export class TextView {
     const change = read && wholePoints(this.text, read);
     if (composition && !(change && this.isDirect && composition.admit(change))) {
       composition.isHeld = true;
-      this.canvas.follow(tr, state);
+      view.updateState(state);
       if (!composition.isOpen) this.closeComposition();
       return;
     }
@@ -474,7 +474,7 @@ export class TextView {
       this.composition = composition;
     }
     this.selected = composition?.cursorFor(toFlatSelection(state)) ?? this.selected;
-    if (view.composing) this.canvas.follow(tr, state);
+    if (view.composing) view.updateState(state);
     else this.draw(state);
     this.scroller.reveal(this.selected.head, "nearest");
   }
@@ -488,7 +488,7 @@ export class TextView {
   }
 
   private takeSelection(state: EditorState, tr: Transaction): void {
-    this.canvas.follow(tr, state);
+    this.canvas.view.updateState(state);
     const [was, { composition }] = [this.selected, this];
     // Until the person presses a key or the mouse, what a composition leaves selected is not their choice.
     const reported = composition?.isOpen ? composition.cursorFor(toFlatSelection(state)) : toFlatSelection(state);
