@@ -8,7 +8,19 @@ type Caller interface {
 	Gone() bool
 	// Awaits is told whenever the request comes to wait for something else.
 	Awaits(Awaited)
+	// Reached is told how far the request has come, after each try and when its edit is applied.
+	Reached(Stage)
 }
+
+// Stage is how far a request has come.
+type Stage uint8
+
+const (
+	AwaitingDocument Stage = iota
+	AwaitingOther
+	Logged
+	Committed
+)
 
 // Awaited is what a request waits for.
 type Awaited uint8
@@ -37,6 +49,19 @@ func (c *call) noteAwaited(awaited Awaited) {
 	c.awaited = awaited
 	if caller, ok := c.tag.(Caller); ok {
 		caller.Awaits(awaited)
+	}
+}
+
+// noteTried takes what a Request's try returned.
+func (c *call) noteTried(why *problem.Error) {
+	awaited := awaitedFor(why)
+	c.noteAwaited(awaited)
+	c.noteReached([...]Stage{Loop: Logged, Document: AwaitingDocument, Elsewhere: AwaitingOther}[awaited])
+}
+
+func (c *call) noteReached(stage Stage) {
+	if caller, ok := c.tag.(Caller); ok && !c.done {
+		caller.Reached(stage)
 	}
 }
 

@@ -8,11 +8,13 @@ import (
 )
 
 type caller struct {
-	gone bool
-	told []Awaited
+	gone   bool
+	told   []Awaited
+	stages []Stage
 }
 
 func (c *caller) Gone() bool             { return c.gone }
+func (c *caller) Reached(stage Stage)    { c.stages = append(c.stages, stage) }
 func (c *caller) Awaits(awaited Awaited) { c.told = append(c.told, awaited) }
 
 func TestACallerIsToldWhileItsEditWaitsForItsDocument(t *testing.T) {
@@ -31,6 +33,9 @@ func TestACallerIsToldWhileItsEditWaitsForItsDocument(t *testing.T) {
 	r.applyRemote("d")
 	toldAfter(true, Document, Loop)            // It is logged, and another job takes the text.
 	toldAfter(false, Document, Loop, Document) // It is committed, and waits to be merged.
+	if want := []Stage{AwaitingDocument, Logged, Committed}; !slices.Equal(slices.Compact(c.stages), want) {
+		t.Errorf("it has reached %v, not %v", c.stages, want)
+	}
 }
 
 func TestAnEditWhoseCallerHasGoneIsNotLogged(t *testing.T) {

@@ -333,7 +333,7 @@ func (s *Service) try(c *call) {
 	} else if why != nil {
 		s.waiting = append(s.waiting, c)
 	}
-	c.noteAwaited(awaitedFor(why))
+	c.noteTried(why)
 }
 
 func (c *call) leaseHolds() (holds, mayBeRenewed bool) {
