@@ -1,11 +1,25 @@
 # Lighter scenes and quicker images
 
-Status: not in the product. It belongs to [the work that was held back](held-back.md).
+Status: stands, but for the image's new layout: see [what landed](#what-landed).
 
 **Problem.** At Peak a node's heap should be 50 MB, and the contract's image 7. After 1.3 million edits the engine alone had 82 and 26, and a profile gave half of its time to writing images.
 
 **Decision.** A leaf keeps its [scene](wordings.md) as bytes, with only the places apart. An image copies those bytes after the leaf's rivals, whose IDs, bases and words they repeat.
 Words that every image compresses again get zstd's fastest level. Pages of excerpts, which are compressed once, keep the default. **Both targets are still missed.**
+
+## What landed
+
+The prototype changed the layout of an image of format 4, which had not been released when it was written. It has been since, and a node of 0.3 must read what we send it.
+So an image keeps its own parts for scenes, and unpacks each leaf's to write them. A new layout behind format 13 would save about 1 MB of 26, and need a second codec for ever. We did not build it.
+
+| `check/engine -after 600`, 1.2 million edits, side by side on crowded cores, once | before | landed |
+| --- | --- | --- |
+| heap; image, MB | 84.9; 26.4 | 73.1; 26.8 |
+| all; images, µs an edit | 47.0; 23.0 | 31.5; 13.6 |
+| the same after 298,000 edits | 28.3; 9.8 | 26.2; 8.7 |
+| counted for each edit, without images: allocations; statements | 7.4; 8,821 | 6.2; 9,037 |
+
+Both gave one checksum. The times differ by more than the change explains, so trust the heap and the counts. The rest of this entry describes the prototype.
 
 ## What each gained
 
