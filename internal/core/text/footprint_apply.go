@@ -25,15 +25,23 @@ func (m *merge) placeFootprints() {
 		if m.edit.IsBeforeFormat12() {
 			s.old = &oldPatch{from: x.from, to: x.to, insertedAs: m.insertName(), isLong: traits&isOldAndLong != 0, canCover: !m.edit.OfFormat8}
 		}
+		id := t.end()
+		if m.recorded != nil {
+			id = m.recorded.id
+		}
 		if index == 0 {
-			s.original = m.findOriginal(x, &s)
+			s.original = m.findOriginal(x, &s, id)
 			if m.seen.hasAny(s.earlier) {
+				if m.recorded != nil { // Its record stays, with no footprint.
+					t.excerpts.append(m.edit, m.seen.vector, index, p, x.deleted, m.limits.excerptPageBytes)
+				}
 				return // No version has this copy without an earlier one.
 			}
 			m.keepKey(m.dot, m.edit.Key)
 		}
-		id := t.end()
-		t.records.push(patchRecord{m.dot, never, uint64(s.author) | traits}, &m.generations)
+		if m.recorded == nil {
+			t.records.push(patchRecord{m.dot, never, uint64(s.author) | traits}, &m.generations)
+		}
 		t.excerpts.append(m.edit, m.seen.vector, index, p, x.deleted, m.limits.excerptPageBytes)
 		m.weight.estimated += len(x.deleted) / 2
 		if m.edit.Proposal != nil {
@@ -84,11 +92,11 @@ func (x *placing) addReplaced(r replaced) {
 }
 
 // findOriginal is given an edit's first span. It returns the first patch of its first copy, which may be the edit itself, and tells the search of earlier ones.
-func (m *merge) findOriginal(x *placing, s *search) patchID {
+func (m *merge) findOriginal(x *placing, s *search, own patchID) patchID {
 	t := &m.patches
 	inserts := func(p Patch) bool { return p.Insert != "" }
 	if !m.isCopy() && (len(m.change.Patches) > 0 || slices.ContainsFunc(m.edit.Patches, inserts)) {
-		return t.end()
+		return own
 	}
 	opensHere := func(other footprint) bool { return other.opens() && other.from == x.from.slot }
 	for other := range m.leafAt(x.from.leaf).footprints.of(s.oldest, t.end(), opensHere) {
@@ -97,17 +105,26 @@ func (m *merge) findOriginal(x *placing, s *search) patchID {
 			return other.patch()
 		}
 	}
-	return t.end()
+	return own
 }
 
 // placePatchFootprints records on both sides that a patch has rivals, so that the result does not depend on the order of arrival.
 func (m *merge) placePatchFootprints(x *placing, s *search, id, original patchID) {
-	t, g, flags := &m.patches, &m.generations, marker(0)
+	flags := marker(0)
 	if id != original {
 		flags = echo
 		m.addCopyOfPatch(id, original, m.seen.vector.Sum())
 	}
-	s.rivals, s.isBorn = x.rivals[:0], false
+	s.rivals = x.rivals[:0]
+	m.meetRivals(x, s, id, flags)
+	m.noteRivals(id, s.isBorn, s.rivals)
+	m.change.Overlap = m.change.Overlap || len(s.rivals) > 0 && id == original
+	x.rivals = s.rivals
+}
+
+// meetRivals leaves the patch's footprints too. In a partition it changes only the blocks of the span.
+func (m *merge) meetRivals(x *placing, s *search, id patchID, flags marker) {
+	s.isBorn = false
 	for _, r := range x.replaced {
 		if s.old != nil || s.meetOwn(r, m.dot) {
 			m.placeLeafFootprint(r.leaf, r.footprint(markerOf(id, exact)))
@@ -117,17 +134,21 @@ func (m *merge) placePatchFootprints(x *placing, s *search, id, original patchID
 	s.meetByCovering()
 	if s.isBorn {
 		flags |= born
+	}
+	m.placeSpanFootprints(x.from, x.to, markerOf(id, flags), s.author)
+}
+
+func (m *merge) noteRivals(id patchID, isBorn bool, rivals []marker) {
+	t, g := &m.patches, &m.generations
+	if isBorn {
 		t.noteRival(id, m.dot, nil, g) // Its own dot does for all its rivals.
 	}
-	for _, rival := range s.rivals {
-		if !s.isBorn {
+	for _, rival := range rivals {
+		if !isBorn {
 			t.noteRival(id, t.record(rival.patch()).dot, nil, g)
 		}
 		if !rival.is(born) {
-			t.noteRival(rival.patch(), m.dot, &s.seen, g)
+			t.noteRival(rival.patch(), m.dot, &m.seen, g)
 		}
 	}
-	m.placeSpanFootprints(x.from, x.to, markerOf(id, flags), s.author)
-	m.change.Overlap = m.change.Overlap || len(s.rivals) > 0 && id == original
-	x.rivals = s.rivals
 }

@@ -22,9 +22,11 @@ type search struct {
 	reader *excerptReader
 }
 
-func (m *merge) newSearch() search {
+func (m *merge) newSearch() search { return m.newSearchBy(codeOfAuthor(m.edit)) }
+
+func (m *merge) newSearchBy(author authorCode) search {
 	s := search{Doc: m.Doc, base: m.base, seen: m.seen, oldest: m.patches.firstOutside(m.base.vector), earlier: noDots}
-	s.author, s.login = codeOfAuthor(m.edit), LoginOf(m.edit.Author.Name)
+	s.author, s.login = author, LoginOf(m.edit.Author.Name)
 	m.seenBy[m.edit.Site] = m.seen.vector
 	s.seenByAll = versionSetOf(m.seenBy[0].Meet(m.seenBy[1]).Meet(m.seenBy[2]).Join(m.watermark))
 	return s
@@ -39,7 +41,10 @@ func (s *search) between(from, to position) {
 	}
 	s.scanLeaf(from.leaf, wanted{beforeAll, last(from.leaf), from.slot})
 	s.scan(&s.blocks[from.leaf.block].footprints, around(from.leaf.leaf, from.leaf.leaf), true)
-	s.scan(&s.footprints, around(from.leaf.block, from.leaf.block), true)
+	if s.partition != nil {
+		s.scan(&s.partition.wide, around(from.leaf.block, from.leaf.block), false)
+	}
+	s.scan(&s.footprints, around(from.leaf.block, from.leaf.block), s.partition == nil)
 	if from.leaf.block != to.leaf.block {
 		s.oldest = s.patches.firstOutsideFrom(s.oldest, &s.base)
 	}

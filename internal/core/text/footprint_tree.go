@@ -54,7 +54,9 @@ func (d *Doc) placeFootprintsBetween(first, last address, by marker) {
 	} else if first.leaf+1 < last.leaf {
 		add(&d.blocks[first.block].footprints, from, to)
 	}
-	if first.block+1 < last.block {
+	if l := d.partition; l != nil && first.block+1 < last.block {
+		l.wide.spread = append(l.wide.spread, footprint{slotOf(first.block, rightSide), slotOf(last.block, leftSide), by})
+	} else if first.block+1 < last.block {
 		add(&d.footprints, slotOf(first.block, rightSide), slotOf(last.block, leftSide))
 	}
 }
