@@ -2,6 +2,7 @@ package erasure
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 
 	"quillmesh.dev/quillmesh/internal/core/entry"
@@ -105,5 +106,22 @@ func TestAnErasureDuringItsOwnCheckpointIsDoneAgain(t *testing.T) {
 	r.checkpoint(func() { r.erase("lease") })
 	if !r.Due(false) || r.docs.finished != nil {
 		t.Fatal("it is taken for finished")
+	}
+}
+
+func TestAScrubTakesSmallTablesWholeAndOnlyTheDocumentOfLargeOnes(t *testing.T) {
+	config := Config{Shard: kv.Table("s"), Large: []kv.Table{kv.Table("sk"), kv.Table("sd"), kv.Table("se")}}
+	for _, erased := range []string{"lease", "lease~v~draft"} {
+		var batch kv.Batch
+		config.addScrubs(&batch, []string{erased})
+		for key, want := range map[string]bool{
+			"sa": true, "sfother": true, "sl\x00\x01": true, "s\xff": true, "r": false, "t": false,
+			"sdlease": true, "selease": true, "sklease\x00chunk": true, "sklease~v~draft\x00chunk": true,
+			"sdleas": false, "sdlease-2": false, "sklease-2\x00chunk": false, "skother": false,
+		} {
+			if got := slices.ContainsFunc(batch, func(op kv.Op) bool { return string(op.Key) <= key && key < string(op.Value) }); got != want {
+				t.Errorf("erasing %s scrubs %q: %v", erased, key, got)
+			}
+		}
 	}
 }

@@ -21,7 +21,7 @@ func (r *Replica) redactIfErased(s slot) slot {
 // EraseStopped takes documents out of a disk's copy of a shard, and keeps the rest. No replica may be running on it.
 func EraseStopped(disk kv.Disk, shard mesh.Shard, names []string) error {
 	t := tablesOf(disk, shard)
-	return erasure.FromStopped(erasure.Config{Disk: disk, Log: t.Log, Shard: Prefix(shard)}, t.Docs, names)
+	return erasure.FromStopped(erasure.Config{Disk: disk, Log: t.Log, Shard: Prefix(shard), Large: t.large()}, t.Docs, names)
 }
 
 // erasures is the replica's documents, as the parts that copy chunks see them.

@@ -65,11 +65,17 @@ func (s *Size) UnmarshalText(text []byte) error { return s.Set(string(text)) }
 
 func (s Size) MarshalText() ([]byte, error) { return strconv.AppendInt(nil, int64(s), 10), nil }
 
-// outsideHeap is what the Go runtime does not count: the program's code, and the store's cache and tables.
+// outsideHeap is what the Go runtime does not count: the program's code, and the least of the store's cache and memtables.
 const outsideHeap = 64 << 20
 
+// divided is what the shares are parts of. They set which documents fit, so it must not shrink in a later release.
+func (s Size) divided() int { return int(s) - outsideHeap - int(s)/16 }
+
+// Store is what the store may use beyond its least: a thirty-second of what the budget has over 512 MiB.
+func (s Size) Store() int { return max(int(s)-512<<20, 0) / 32 }
+
 // Heap is the limit for the Go runtime. What the shares leave of it is the collector's room for garbage.
-func (s Size) Heap() int { return int(s) - outsideHeap - int(s)/16 }
+func (s Size) Heap() int { return s.divided() - s.Store() }
 
 // Shares are the limits of a node's parts, in bytes. Documents' records and jobs get amounts in proportion to Documents.
 // The collector has what the parts are not using. One client cannot fill them all at once.
@@ -94,7 +100,7 @@ type Shares struct {
 
 // Shares divides the budget. At 512 MB, half of Bodies just holds the largest request that the contract allows.
 func (s Size) Shares() Shares {
-	heap := s.Heap()
+	heap := s.divided()
 	return Shares{
 		Documents: heap * 3 / 10, Decoded: heap / 8, Bodies: heap / 12, Answers: heap / 6, Forwards: heap / 12, Feeds: heap / 20,
 		Logs: heap / 20, Inboxes: heap / 40, Pulls: heap / 30, Pushes: heap / 8, Messages: heap / 8,

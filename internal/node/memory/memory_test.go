@@ -26,3 +26,17 @@ func TestTheDefaultFitsTheMachineAndTheControlGroup(t *testing.T) {
 		}
 	}
 }
+
+func TestTheStoreCountsAgainstTheBudgetAndTakesNothingFromTheShares(t *testing.T) {
+	for budget := Least; budget <= 64<<30; budget += budget / 3 {
+		if sum := budget.Heap() + budget.Store() + outsideHeap; sum > int(budget-budget/16) {
+			t.Errorf("the heap and the store may take %d bytes of %v", sum, budget)
+		}
+	}
+	if Least.Store() != 0 || mostByDefault.Store() != 240<<20 {
+		t.Errorf("the store gets %d more bytes at the least budget, and %d at the default", Least.Store(), mostByDefault.Store())
+	}
+	if got := mostByDefault.Shares().Documents; got != 2_395_786_444 {
+		t.Errorf("texts have %d bytes, which is not what release 0.3 gave them", got)
+	}
+}

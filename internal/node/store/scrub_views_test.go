@@ -12,7 +12,7 @@ import (
 // others.
 func TestScrubReachesWhatACompactionKeptForAView(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(6) {
+	for seed := range uint64(12) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			random, dir, secret := rand.New(rand.NewPCG(seed, 0)), t.TempDir(), noise(1000, 24)
@@ -21,7 +21,7 @@ func TestScrubReachesWhatACompactionKeptForAView(t *testing.T) {
 			s.stop() // The test says when to scrub.
 			s.workers.Wait()
 
-			rows := 100 << seed // The larger ones fill several tables.
+			rows := 100 << (seed % 6) // The larger ones fill several tables.
 			key := func(i int) []byte { return fmt.Appendf(nil, "b/%04d", i) }
 			erased := random.IntN(rows)
 			for i := 0; i < rows; i += 100 {
@@ -41,7 +41,11 @@ func TestScrubReachesWhatACompactionKeptForAView(t *testing.T) {
 			} else {
 				erasing.DeleteRange(key(erased), key(erased+1))
 			}
-			erasing.Scrub([]byte("b/"), []byte("c"))
+			if seed < 6 {
+				erasing.Scrub([]byte("b/"), []byte("c"))
+			} else { // as an erasure asks of a large table
+				erasing.Scrub(key(erased), key(erased+1))
+			}
 			must(0, s.Commit(erasing))
 			must(0, s.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false)) // as Pebble does by itself, sooner or later
 			backup.Close()
