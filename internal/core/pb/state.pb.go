@@ -565,7 +565,9 @@ type Checkpoint struct {
 	// Of the cluster.
 	Settings []*Setting `protobuf:"bytes,20,rep,name=settings,proto3" json:"settings,omitempty"`
 	// The account's counters for dates that were opened early.
-	EarlyDays     []byte `protobuf:"bytes,21,opt,name=early_days,json=earlyDays,proto3" json:"early_days,omitempty"`
+	EarlyDays []byte `protobuf:"bytes,21,opt,name=early_days,json=earlyDays,proto3" json:"early_days,omitempty"`
+	// The days whose draws the account leaves out, since each has a row of its own. A snapshot has none.
+	ClosedDays    []uint64 `protobuf:"varint,30,rep,packed,name=closed_days,json=closedDays,proto3" json:"closed_days,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -687,6 +689,13 @@ func (x *Checkpoint) GetSettings() []*Setting {
 func (x *Checkpoint) GetEarlyDays() []byte {
 	if x != nil {
 		return x.EarlyDays
+	}
+	return nil
+}
+
+func (x *Checkpoint) GetClosedDays() []uint64 {
+	if x != nil {
+		return x.ClosedDays
 	}
 	return nil
 }
@@ -2624,7 +2633,7 @@ const file_internal_core_pb_state_proto_rawDesc = "" +
 	"\x05first\x18\x03 \x01(\x12R\x05first\x12\x16\n" +
 	"\x06second\x18\x04 \x01(\x12R\x06second\"%\n" +
 	"\tTombstone\x12\x18\n" +
-	"\atouched\x18\x01 \x03(\x04R\atouched\"\xca\x03\n" +
+	"\atouched\x18\x01 \x03(\x04R\atouched\"\xeb\x03\n" +
 	"\n" +
 	"Checkpoint\x12\x18\n" +
 	"\aapplied\x18\x01 \x03(\x04R\aapplied\x12\x14\n" +
@@ -2640,7 +2649,9 @@ const file_internal_core_pb_state_proto_rawDesc = "" +
 	"\x06erased\x18\r \x01(\x04R\x06erased\x12.\n" +
 	"\bsettings\x18\x14 \x03(\v2\x12.quillmesh.SettingR\bsettings\x12\x1d\n" +
 	"\n" +
-	"early_days\x18\x15 \x01(\fR\tearlyDays\x1a \n" +
+	"early_days\x18\x15 \x01(\fR\tearlyDays\x12\x1f\n" +
+	"\vclosed_days\x18\x1e \x03(\x04R\n" +
+	"closedDays\x1a \n" +
 	"\x04Seen\x12\x18\n" +
 	"\aentries\x18\x01 \x03(\x04R\aentries\"\xb4\x01\n" +
 	"\aDecider\x12\x12\n" +

@@ -42,7 +42,7 @@ func (r *Replica) loadState() error {
 	}
 	tuning := &r.config.Tuning
 	loaded, err := state.Open(state.Config{
-		Checkpoint: saved, Account: pool.NewAccount(r.config.Shard, r.config.Site, r.config.Limit),
+		Checkpoint: saved, ClosedDays: r.tables.ClosedDays, Account: pool.NewAccount(r.config.Shard, r.config.Site, r.config.Limit),
 		Docs: document.Config{
 			Site: r.config.Site, Shard: r.config.Shard, Tables: r.tables.Docs, Tuning: tuning.Tuning, Node: r.config.Shared.documents,
 			Start: r.addJob, Fail: r.fail, Listener: r.service.Listener(),

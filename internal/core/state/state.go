@@ -42,11 +42,14 @@ type Machine struct {
 	timeline  document.Timeline
 	documents uint64
 	erased    uint64 // the erasures that have been taken off documents
+
+	closedDays []uint64 // those that have rows of their own, as of the last checkpoint
 }
 
 // Config is what a Machine is opened with.
 type Config struct {
 	Checkpoint []byte        // as Freeze encoded it, or nil for a blank state
+	ClosedDays kv.Table      // on the documents' disk: the rows that the checkpoint leaves out
 	Account    *pool.Account // a blank one
 	Docs       document.Config
 	Archive    dedup.Config
@@ -58,6 +61,9 @@ func Open(config Config) (m *Machine, err error) {
 	if config.Checkpoint != nil {
 		if err := m.decode(config.Checkpoint); err != nil {
 			return nil, kv.Damaged("checkpoint", err)
+		}
+		if err := m.recallClosedDays(config.Docs.Tables.Disk, config.ClosedDays); err != nil {
+			return nil, err
 		}
 	}
 	if m.Docs, err = document.Open(config.Docs); err != nil {
@@ -295,18 +301,21 @@ func (m *Machine) passOver(d *document.Document, e *entry.Entry) {
 
 // Freeze begins a checkpoint of all but the documents, with the given floor. It returns a function that encodes that, on any goroutine.
 func (m *Machine) Freeze(floor mesh.Vector) (encode func() []byte) {
+	return m.freeze(floor, m.Account.Freeze(), nil)
+}
+
+func (m *Machine) freeze(floor mesh.Vector, writeAccount func(*wire.Writer), closedDays []uint64) (encode func() []byte) {
 	m.floor = floor
 	var records wire.Writer
 	m.Records.Write(&records)
 	checkpoint := &pb.Checkpoint{
 		Applied: pb.Numbers(m.applied), Floor: pb.Numbers(floor), View: m.view, Members: uint32(m.members), Timeline: uint32(m.timeline),
 		Documents: m.documents, Erased: m.erased, DedupRecords: records, Decider: m.Decider.Proto(), Settings: m.Settings.Proto(),
-		EarlyDays: m.Account.EarlyDays(),
+		EarlyDays: m.Account.EarlyDays(), ClosedDays: closedDays,
 	}
 	for _, seen := range m.seen {
 		checkpoint.Seen = append(checkpoint.Seen, &pb.Checkpoint_Seen{Entries: pb.Numbers(seen)})
 	}
-	writeAccount := m.Account.Freeze()
 	return func() []byte {
 		var account wire.Writer
 		writeAccount(&account)
@@ -321,7 +330,7 @@ func (m *Machine) decode(data []byte) error {
 		return errors.Join(err, wire.ErrMalformed)
 	}
 	m.applied, m.floor = pb.Vector(checkpoint.Applied), pb.Vector(checkpoint.Floor)
-	m.documents, m.erased = checkpoint.Documents, checkpoint.Erased
+	m.documents, m.erased, m.closedDays = checkpoint.Documents, checkpoint.Erased, checkpoint.ClosedDays
 	m.view, m.members, m.timeline = checkpoint.View, mesh.SiteSet(checkpoint.Members)&mesh.Everyone, document.Timeline(checkpoint.Timeline)
 	m.Account.SetTimeline(checkpoint.Timeline)
 	m.Decider, m.Settings = decider.StateFrom(checkpoint.Decider), setting.RegistersFrom(checkpoint.Settings)

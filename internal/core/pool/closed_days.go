@@ -1,0 +1,53 @@
+package pool
+
+import (
+	"slices"
+
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// ClosedDay is what was drawn on a day before the open one. Such days are most of a busy shard's book, and seldom change.
+type ClosedDay struct {
+	Day Day
+	// Encode may run on any goroutine. It is nil if the day is as FreezeApart last gave it, or as RecallClosedDay took it.
+	Encode func() []byte
+}
+
+// FreezeApart is Freeze without the closed days, which it lists in order. The caller must save those that have changed.
+func (a *Account) FreezeApart() (rest func(*wire.Writer), closed []ClosedDay) {
+	frozen := &Account{applied: a.applied.clone()}
+	open, _ := a.applied.draws.find(a.applied.day)
+	for i, d := range frozen.applied.draws {
+		switch a.applied.draws[i].saved = i < open; {
+		case i >= open:
+		case d.saved:
+			closed = append(closed, ClosedDay{Day: d.day})
+		default:
+			closed = append(closed, ClosedDay{d.day, d.by.bytes})
+		}
+	}
+	frozen.applied.draws = frozen.applied.draws[open:]
+	return frozen.Encode, closed
+}
+
+// RecallClosedDay puts back a day that FreezeApart left out. Call it after Decode, before any other use.
+func (a *Account) RecallClosedDay(day Day, data []byte) error {
+	b, r := a.applied, wire.NewReader(data)
+	by := decodeDrawn(r)
+	i, repeated := b.draws.find(day)
+	if repeated || day < 0 || day >= b.day {
+		r.Fail()
+	}
+	if err := r.End(); err != nil {
+		return err
+	}
+	b.draws = slices.Insert(b.draws, i, dayDraws{day, by, true})
+	a.ForgetLogged()
+	return nil
+}
+
+func (d drawn) bytes() []byte {
+	var w wire.Writer
+	d.encode(&w)
+	return w
+}
