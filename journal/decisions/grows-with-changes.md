@@ -28,3 +28,9 @@ The open day is still written whole. We weighed a row for each spender, which wo
 
 **The store** gets a thirty-second of the budget beyond 512 MiB, which comes off the collector's limit. It does not come off the shares, since those decide which documents get 413, and an upgrade must not refuse one that fitted.
 The prototype had twice the cache, and memtables of 32 MB. We halved both: a release is built without cgo, so they lie in the Go heap, and a start replays a memtable's worth of the log.
+
+## Found on the way
+
+With checkpoints at other moments, seed 19 of `TestErasingUnderFaults` met a second form of `set-aside-1`. A learner had heard of an erasure ahead of its logs, and all three sites then crashed and began a timeline.
+`view.Machine.Abandons` stopped it for `HeardErased` alone: all its committed entries were kept. Nothing is lost, and the rule is older than this work. It is not fixed.
+The flag could be cleared once the replica has applied that erasure from its own log, but that changes the protocol, and needs the model first.
