@@ -13,20 +13,20 @@ A line with no ID is known by its words, which each Backspace changes. So the it
 | | before | after |
 | --- | --- | --- |
 | 9,000 seeds with repeated words: pastes that lacked formatting, unlisted | 1,560 of 3,238 | 0 |
-| the same: items left by 1,060 raced cuts that were never pasted | 9 | 647 |
-| 12,000 rounds of rewrites, moves and deletions with no two words alike: listed needlessly | 45 | 184 |
+| the same: items left by 1,060 raced cuts that were never pasted | 9 | 901 |
+| 12,000 rounds of rewrites, moves and deletions with no two words alike: listed needlessly | 45 | 185 |
 | the same: rounds in which the check logged an edit | 1,415 | 1,573 |
 
-So the cost is about six needless items for ten raced deletions of common words. A needless item must be confirmed like any other. We chose that over a silent loss.
+So the cost is nearly one needless item for each raced deletion of common words or parts of words. A needless item must be confirmed like any other. We chose that over a silent loss.
 
-The tests are in `stories/raced_cuts_test.go`, and all three fail without the fix. The test of a cut of one word wanted no item for a part of a word, and now wants one.
+The tests are in `stories/raced_cuts_test.go`, and fail without the fix. The test of a cut of one word wanted no item for a part of a word, and now wants one.
 
 ## What is left
 
 - A cut of nothing but spaces is not listed.
-- A kept passage is sought whole. If one request both cuts rare words and deletes a character beside them, their paste alone does not match it. Listing every raced deletion at once would close that, at the price of an item for each.
+- A kept passage is sought whole. So it must be whole words, and is kept without any punctuation at its ends, which a Backspace in the same request may have taken. If that request deleted whole words beside the cut, the paste still does not match: that is `joined-cut-1`. Listing every raced deletion at once would close it, at the price of an item for each.
 - Each check of a long run of Backspaces may list a line with no ID again, under its newer words. A race lasts about a round trip, and so does the wait for a check.
-- With `-races 3000`, seed 2404 of `TestFormattingThatRacedIsKeptOrListed` now fails, since more listing has changed its later draws. Two words had been run together, the second was formatted, and a rewrite replaced the pair. The check finds that the rule for plain edits would not have carried the formatting even with no race. Nothing is cut there, and the test is unchanged.
+- With `-races 3000`, seed 2404 of `TestFormattingThatRacedIsKeptOrListed` now fails, since more listing has changed its later draws. Two words had been run together, the second was formatted, and a rewrite replaced the pair. By our reading, the rule for plain edits would not have carried the formatting even with no race. Nothing is cut there, and the test is unchanged.
 
 ## The design that lost
 

@@ -17,7 +17,6 @@ import (
 const (
 	cutWording     = "cut" // of such a register's extent
 	longestPassage = 200
-	fewestCut      = 3 // words, unless they are whole. A part of one would soon be typed by chance
 )
 
 // MostSought bounds the passages that are looked for, each in the whole text. Any more are listed at once.
@@ -27,7 +26,12 @@ const MostSought = 500
 func CutPassage(base *sheet.Sheet, line sheet.Paragraph, p text.Patch) (passage string, isTelling bool) {
 	from, to := max(line.From, p.At), min(line.To, p.At+p.Delete)
 	passage = strings.TrimSpace(base.Text(from, min(to, from+longestPassage)))
-	return passage, len(strings.Fields(passage)) >= fewestCut || (&rewriting{base: base}).areWholeWords(from, to)
+	// A Backspace beside the cut may be in the same patch. What that took is not on the clipboard.
+	words := strings.TrimFunc(passage, func(c rune) bool { return !isInWord(c) })
+	if words == "" || !(&rewriting{base: base}).areWholeWords(from, to) {
+		return passage, false
+	}
+	return words, true
 }
 
 // NoteCut adds the register for one.

@@ -99,6 +99,22 @@ func TestFormattingThatRacedWithAnyCutIsListed(t *testing.T) {
 	}
 }
 
+// The editor sends the keys of a round trip as one edit.
+func TestACutIsFollowedThoughItsPatchHasABackspaceToo(t *testing.T) {
+	const words = "Notice is given, by post or by hand to the Buyer\n"
+	for _, cut := range []string{" by post or", "n, by post or"} {
+		r := startWith(1, words, false)
+		base, from := r.Docs[0].Version(), strings.Index(words, cut)
+		r.embolden(0, base, 0, len(words)-1)
+		r.plain(1, base, text.Patch{At: from - 1, Delete: len(cut) + 1})
+		r.listAll(2)
+		r.plain(1, r.Docs[1].Version(), text.Patch{Insert: cut})
+		if r.Sync(); len(r.listed(0)) != 1 {
+			t.Errorf("after a paste of %q the items are %+v", cut, r.listed(0))
+		}
+	}
+}
+
 func TestARunOfBackspacesInWordsThatAreBeingFormattedIsOneItem(t *testing.T) {
 	for seed := range uint64(12) {
 		r := startWith(seed, "the Seller shall pay the Buyer any sum\nthe Buyer shall not pay the Seller any sum\n", seed%2 == 0)
