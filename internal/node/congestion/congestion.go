@@ -97,6 +97,9 @@ func (w *Window) Delivered(bytes int, took time.Duration) {
 	}
 }
 
+// IsWide reports whether the window has grown, with no queue, beyond that of a new link.
+func (w *Window) IsWide() bool { return w.size > 2*firstSize(w.base) }
+
 // Restart is for a line that was so full that the probes could not tell of it.
 func (w *Window) Restart() { *w = Window{estimate: estimate{size: minSize}, base: w.base} }
 

@@ -52,8 +52,8 @@ func (c *conn) chunkTaken(now time.Duration) {
 		return
 	}
 	size := len(c.chunks[0].data)
-	if l := c.link; c.chunks[0].isCopy() && l.queue.bytes > 0 && l.pacing.window != nil {
-		l.pacing.window.Delivered(size, now-c.chunks[0].sentAt)
+	if l := c.link; l.isPaced(&c.chunks[0]) && l.queue.bytes > 0 && l.pacing.window != nil {
+		l.pacing.delivered(size, now-c.chunks[0].sentAt)
 	}
 	if ceiling := c.link.ceiling; ceiling != nil {
 		ceiling.Delivered(size, c.chunks[0].ticket, now-c.chunks[0].sentAt)
@@ -148,7 +148,7 @@ func (l *link) carryNext(share int, now time.Duration) bool {
 	if l.ceiling == nil {
 		l.ceiling = congestion.NewCeiling(l.policy.RoundTrip())
 	}
-	if l.queue.chunks[0].isCopy() && !l.isLocal() || l.pacing.pacesAll() {
+	if l.isPaced(&l.queue.chunks[0]) {
 		return l.carryCopy(now)
 	}
 	c := l.emptiestBulkConn(nil)

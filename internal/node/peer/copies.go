@@ -36,6 +36,15 @@ type pacing struct {
 // pacesAll reports whether the chunks of edits are paced too.
 func (p *pacing) pacesAll() bool { return p.narrow || p.trickles }
 
+// isPaced reports whether a chunk waits for the window. Whatever does must also widen it, or a line that was narrow once would seem so for ever.
+func (l *link) isPaced(k *chunk) bool { return k.isCopy() && !l.isLocal() || l.pacing.pacesAll() }
+
+// delivered follows a paced chunk. A line that takes as much as any new link is offered is narrow no more.
+func (p *pacing) delivered(bytes int, took time.Duration) {
+	p.window.Delivered(bytes, took)
+	p.narrow = p.narrow && !p.window.IsWide()
+}
+
 func (k *chunk) isCopy() bool { return k.Need != mesh.ForEdit }
 
 // maintainPacing forgets what was learned of an idle line. It also keeps the round trip, for once another node's copies may have filled the line.

@@ -68,6 +68,30 @@ func TestAPasteIsPacedOnlyWhileItsLineTrickles(t *testing.T) {
 	take(10, time.Millisecond, false)
 }
 
+func TestAPasteWidensALineThatWasNarrow(t *testing.T) {
+	const roundTrip = 240 * time.Millisecond
+	a := startNode(t, Config{Self: "a/1", Peers: map[string]string{"b/1": ""}})
+	a.SendBulk("b/1", 1, noise(8<<20))
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	l, began := a.links["b/1"], a.now()
+	l.pacing.window = congestion.New(roundTrip)
+	l.clearJam(began)
+	l.openIdleConns(began)
+	now := began
+	for ; l.queue.bytes > 0 && now-began < time.Minute; now += time.Millisecond {
+		for _, c := range l.bulkConns {
+			for len(c.chunks) > 0 && now-c.chunks[0].sentAt >= roundTrip {
+				c.chunkTaken(now)
+			}
+		}
+		l.dispatch(now)
+	}
+	if trips := (now - began) / roundTrip; trips > 15 || l.pacing.pacesAll() {
+		t.Errorf("after %d round trips of a wide line, %d bytes wait: %+v", trips, l.queue.bytes, l.pacing)
+	}
+}
+
 // openIdleConns gives a link bulk connections that lead nowhere.
 func (l *link) openIdleConns(now time.Duration) {
 	for range maxBulkConns {

@@ -3,6 +3,8 @@ package peer
 import (
 	"math/rand/v2"
 	"time"
+
+	"quillmesh.dev/quillmesh/internal/node/congestion"
 )
 
 // Each round trip with a loss halves a connection's window, and three in quick succession leave too little.
@@ -14,8 +16,6 @@ const (
 	cleanTime    = 10 * time.Second
 	// lossyFor is how long a link counts as lossy after a streak.
 	lossyFor = 20 * time.Second
-	// quickestFor is how long a round trip is remembered, as by Linux, since the route may have grown longer.
-	quickestFor = 5 * time.Minute
 	// delayedAck is how long Linux may put off an acknowledgement. A longer delay is a queue's.
 	delayedAck = 40 * time.Millisecond
 )
@@ -30,7 +30,7 @@ type losses struct {
 	lostAt     time.Duration
 	lossyUntil time.Duration
 
-	quickest, quickestAt time.Duration // of the round trips on the link's connections
+	quickest congestion.Least // of the round trips on the link's connections
 }
 
 func (s *losses) lossy(now time.Duration) bool { return now < s.lossyUntil }
@@ -57,10 +57,7 @@ func (s *losses) note(before, after packets, roundTrip, now time.Duration) {
 
 // isQueued judges a connection's round trips. One that was opened behind a queue has never seen the line without it, so the link remembers that.
 func (s *losses) isQueued(lately, least, now time.Duration) bool {
-	if least <= s.quickest || s.quickestAt == 0 || now-s.quickestAt > quickestFor {
-		s.quickest, s.quickestAt = least, now
-	}
-	return lately-s.quickest > delayedAck
+	return s.quickest.Excess(least, lately, now) > delayedAck
 }
 
 // noteLosses reads the control connection and one redundant connection. Within a site, a loss costs too little to matter.

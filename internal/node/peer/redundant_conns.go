@@ -70,6 +70,7 @@ func (c *conn) sendPieces(record []byte, now time.Duration) {
 
 func (c *conn) piecesTaken(now time.Duration) {
 	if len(c.unanswered) > 0 {
+		c.link.repeater.room.Answered(c.unanswered[0], now)
 		c.answeredIn, c.unanswered = c.waited(now), c.unanswered[1:]
 		c.link.redundantConns.answeredAt = now
 	}
@@ -100,6 +101,9 @@ func (l *link) maintainRedundantConns(now time.Duration) {
 	}
 	if len(s.ours) > 0 {
 		s.roundTrip = quickest
+	}
+	if roundTrip := l.policy.RoundTrip(); roundTrip > 0 && l.policy.Direct() {
+		l.repeater.room.Measured(roundTrip, now)
 	}
 	lossy := l.losses.lossy(now)
 	l.repeater.on.Store(lossy && working)

@@ -7,12 +7,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/node/congestion"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 // On one connection a lost packet holds up all that follows it, and halves the rate. So a link that
 // loses packets uses repetition coding. Its small messages gather in batches, which are cut into pieces. Each piece
-// takes a redundant connection that has nothing in flight, along with the two pieces before it, and the receiver uses
+// takes a redundant connection that has nothing in flight, along with the two pieces before it if the line has room, and the receiver uses
 // the first copy. A loss then costs the few milliseconds until the next write, and slows one redundant connection of many.
 const (
 	batchEvery = 5 * time.Millisecond
@@ -30,8 +31,9 @@ const (
 type repeater struct {
 	on atomic.Bool
 
-	lastID  uint64   // starts at random, so as not to repeat the last process's
-	earlier [2]piece // to be sent again
+	lastID  uint64                       // starts at random, so as not to repeat the last process's
+	earlier [congestion.MostCopies]piece // to be sent again
+	room    congestion.Redundancy
 
 	mu     sync.Mutex  // guards the rest
 	batch  wire.Writer // messages, each with its length
@@ -93,15 +95,17 @@ func (l *link) sendBatch(now time.Duration) {
 	for i, data := range parts {
 		b.lastID++
 		p := piece{b.lastID, i, len(parts), data}
-		l.sendPiece(p, now)
+		b.room.Sending()
 		l.warmWindow(p, now)
+		l.sendPiece(p, now)
 	}
 }
 
 // warmWindow copies pieces to the control connection once the losses have stopped, as many as it keeps up with. The losses have left it
 // a window of a few packets, which widens by one each round trip, and only in use. It would choke when repetition ends.
 func (l *link) warmWindow(p piece, now time.Duration) {
-	if c := l.controlConn(); c != nil && now-l.losses.lostAt > warmWindowAfter && c.waited(now) < 2*l.redundantConns.roundTrip {
+	c := l.controlConn()
+	if c != nil && now-l.losses.lostAt > warmWindowAfter && c.waited(now) < 2*l.redundantConns.roundTrip && l.repeater.room.TakeCopy() {
 		record := wire.Writer{kindPieces}
 		p.write(&record)
 		c.sendPieces(record, now)
@@ -115,11 +119,12 @@ func (l *link) repeatLast(now time.Duration) {
 	idle := b.batch == nil && now-b.sentAt >= batchEvery
 	b.mu.Unlock()
 	if idle {
+		b.room.Sending() // The line has room for what was not sent.
 		l.sendPiece(piece{}, now)
 	}
 }
 
-// sendPiece leaves out the copies if every redundant connection is busy. The link is then full, and they would only crowd it.
+// sendPiece leaves out the copies that the line has no room for, and all of them if every redundant connection is busy.
 func (l *link) sendPiece(next piece, now time.Duration) {
 	b := &l.repeater
 	earlier := b.earlier
@@ -132,9 +137,10 @@ func (l *link) sendPiece(next piece, now time.Duration) {
 		return
 	}
 	record := wire.Writer{kindPieces}
-	if len(c.unanswered) == 0 {
-		earlier[0].write(&record)
-		earlier[1].write(&record)
+	for _, p := range earlier {
+		if p.data != nil && len(c.unanswered) == 0 && b.room.TakeCopy() {
+			p.write(&record)
+		}
 	}
 	if next.write(&record); len(record) > 1 {
 		l.redundantConns.writes++
