@@ -103,6 +103,7 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 - [Congestion control](links-congestion.md): Reno, after BBR spoiled the p99 and CUBIC the heals.
 - [Paced copies](paced-copies.md): a return takes only what the line has to spare, in order of need.
 - [Packet loss](links-loss.md): a lossy link is braided over many connections, each with one write in flight.
+- [The links stay on TCP](links-on-quic.md): a trial on QUIC, which lost on lossy lines; copies that take only spare room; and a narrow line that widens again.
 - [Starts with a large snapshot](large-starts.md): lanes dialled while it is encoded, and decoding beside the meeting.
   **Partly replaced:** snapshots that held the texts, by [chunks](chunks.md).
 - [Late returns](late-returns.md): lanes and trunks that outlived a slow spell, and restarts that each lengthened the next.

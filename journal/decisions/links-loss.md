@@ -1,6 +1,6 @@
 # A link that loses packets is braided
 
-Status: stands.
+Status: stands. Copies are now sent [only as far as the line has room](links-on-quic.md).
 
 **The problem.** Promise 6 says that sites which reach each other are not stale. [The release's check](../measurements/release-check.md) (finding 8) saw northmoor stale now and then at 1% packet loss, and throughout at 5%.
 Its packets were up to 60,000 bytes. With 1,500, as on a real network, it was far worse than reported: **at 1%, most of northmoor's edits were never acknowledged.**
