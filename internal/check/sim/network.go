@@ -142,9 +142,8 @@ func (p *process) answerProbe(prober *process, address replica.Address, sentAt m
 		for _, report := range reports {
 			to.board.Merge(report)
 		}
-		clock := to.Clock()
 		for i, h := range to.hosted {
-			h.slot.Probed(&clock, p.site.id, &statuses[i], sentAt)
+			h.slot.Probed(p.site.id, &statuses[i], sentAt)
 		}
 		to.cycle()
 	}})

@@ -35,6 +35,9 @@ type World struct {
 	tamper    func([]byte) []byte   // lets a test change what replicas send each other
 	seals     map[*disk]*seal
 	auditor   pool.Auditor
+
+	overlapped int // cycles that began beside another of their process
+
 	network
 	oracle
 	erasing
@@ -67,6 +70,7 @@ type Setup struct {
 	History      bool     // clients also read the history
 	Expires      bool     // IDs expire within the run
 	Upgrades     bool     // a newer format is turned on during the faults
+	Overlaps     bool     // cycles take time, and several run at once
 	Limit        int64
 	Period       time.Duration
 	Tuning       replica.Tuning

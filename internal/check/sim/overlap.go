@@ -1,0 +1,46 @@
+package sim
+
+import (
+	"io"
+	"time"
+)
+
+// overlap runs a process's cycles as a busy node's workers do, but with any timing, and a number of workers that changes at random.
+// A cycle's steps are still taken at one instant. Time passes between those and their output, during which the cycle holds its replicas.
+type overlap struct {
+	running, allowed int
+}
+
+// RunWithOverlaps is Run with four shards, whose cycles overlap. It returns how many began beside another.
+func RunWithOverlaps(seed uint64, trace io.Writer) (overlapped int, err error) {
+	setup := drawSetup(seed%2*payloadSeeds + seed)
+	setup.Overlaps, setup.AllShards, setup.Docs = true, false, append(setup.Docs[:1:1], docIn[1:4]...)
+	w := NewWorld(seed, setup, trace)
+	_, err = w.runSeed(seed)
+	return w.overlapped, err
+}
+
+func (p *process) beginCycle() {
+	o, w := &p.overlap, p.w
+	if o.allowed == 0 || w.chance(0.01) {
+		o.allowed = pick(w, 1, 2, 4)
+	}
+	if o.running >= o.allowed {
+		return // The next to end finds what is due.
+	}
+	if o.running++; o.running > 1 {
+		w.overlapped++
+	}
+	cycle := p.loop.NewCycle()
+	p.inCycle = true
+	cycle.Step()
+	p.inCycle = false
+	took := w.upTo(time.Millisecond)
+	if w.chance(0.01) {
+		took = w.upTo(30 * time.Millisecond)
+	}
+	p.after(took, func() {
+		o.running--
+		p.endCycle(cycle.End)
+	})
+}
