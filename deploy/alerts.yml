@@ -55,7 +55,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: This node's loop is overloaded, and all its shards wait for it. Add a node to the site.
+          summary: This node's loop is overloaded, and shards wait for it. Give it more cores, or add a node to the site.
       - alert: QuillmeshSheddingLoad
         expr: rate(quillmesh_http_refusals_total{code="overloaded"}[2m]) > 0
         for: 5m

@@ -121,7 +121,7 @@ tests:
         exp_alerts:
           - exp_labels: {instance: troubled, severity: warning}
             exp_annotations:
-              summary: This node's loop is overloaded, and all its shards wait for it. Add a node to the site.
+              summary: This node's loop is overloaded, and shards wait for it. Give it more cores, or add a node to the site.
   - interval: 1m
     input_series:
       - {series: 'quillmesh_http_refusals_total{code="overloaded",instance="well"}', values: '0x5 40x14'}

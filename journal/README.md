@@ -19,7 +19,7 @@ Read these first, in this order.
 10. [Documents apart](decisions/documents-apart.md). A shard applies an entry without its text, so a slow document delays only itself.
 11. [Snapshots list chunks](decisions/chunks.md). A returning site votes before it has copied the texts.
 12. [Sheets](decisions/sheets.md). Looks are on characters and IDs on things, so structure is never guessed from words.
-13. [One loop for each node](decisions/node-loop.md). All shards share one commit and one burst of messages. [Several loops](decisions/several-loops.md) were built, and are not in the product.
+13. [One loop for each node](decisions/node-loop.md). All shards share one commit and one burst of messages. A busy node runs several cycles at once, on [as few threads as the load needs](decisions/as-few-threads.md).
 14. [Formats are turned on](decisions/format-gate.md). A new format is written only once every node reads it, so an upgrade goes one node at a time.
 15. [The simulator runs the real core](decisions/simulator.md). The core has no clock, socket or goroutine, and mutants show that each rule is tested.
 

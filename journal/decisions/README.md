@@ -157,6 +157,7 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 - [Many edits in one request](batches.md): the same checks for each edit, no credits, and clients that pool only when edits crowd.
 - [Watching a range](range-watches.md): offsets that move, one index for each batch, and gzip made of shared pieces.
 - [One loop for each node](node-loop.md): less CPU on many documents, a longer wait on a very busy node, and why it has no tick.
+- [As few threads as the load needs](as-few-threads.md): cycles overlap, a shard belongs to no thread, and a worker joins only when one waits.
 - [The loop at Peak, steps in parallel, and Day's tail](node-loop-parallel.md): a pool that kept nothing, four cores for a loop that is behind (removed), and why reservations wait for a view change.
   **Partly replaced:** reservations that wait for a view change, by [ones that go through it](hot-day-and-pastes.md).
 - [Shards that sleep](sleeping-shards.md): an answer that brings no news needs no step. Idle is below 0.1's, and still misses its target.

@@ -1,6 +1,6 @@
 # One loop for each node
 
-Status: stands.
+Status: stands, but its cycles [may now overlap](as-few-threads.md).
 
 **The problem.** Each of a node's 64 replicas had a goroutine, a timer and a writer. A profile of a many-document load showed the cost to be
 for each event, not for each edit: a sync held 1.2 edits, and half of a node's time went to the kernel and to waking threads.

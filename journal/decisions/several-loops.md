@@ -1,6 +1,6 @@
 # Several loops in a node
 
-Status: not in the product. It belongs to [the work that was held back](held-back.md).
+Status: replaced by [as few threads as the load needs](as-few-threads.md), which keeps its locks on what shards share, and explains its failure.
 
 **This is not in the product,** but for its last section. It costs Day more CPU, and one check failed for a reason that we do not know. [The patch](several-loops.patch) was written beside the first version of [admission](admission.md), and needs merging.
 
