@@ -19,6 +19,7 @@ type clock struct {
 	started time.Time
 	offset  time.Duration // of the wall clock, for tests of skew
 	gate    *pool.Gate
+	cache   replica.ClockCache
 
 	replacedAt, arrivingAt, arrivingBytes, sendingSince, answersFrom [mesh.Sites]atomic.Int64 // as in a health.Link
 }
@@ -42,7 +43,7 @@ func (c *clock) Clock() replica.Clock {
 	}
 	t := time.Now()
 	now, wall := instantsStart.Add(t.Sub(c.started)), t.Add(c.offset)
-	reading := replica.ReadClock(c.gate, now, wall)
+	reading := c.cache.Read(c.gate, now, wall)
 	reading.Links = links
 	return reading
 }

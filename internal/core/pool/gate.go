@@ -3,6 +3,7 @@ package pool
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -21,8 +22,9 @@ const rewindMargin = 2 * time.Second
 // Safety never rests on it: accounts keep every date within its limit, whichever days it opens.
 // A node has one gate, which is safe for concurrent use.
 type Gate struct {
-	site   mesh.Site
-	period time.Duration
+	site    mesh.Site
+	period  time.Duration
+	changes atomic.Uint64
 
 	mu       sync.Mutex
 	readings [mesh.Sites]reading
@@ -74,7 +76,11 @@ func (g *Gate) Heard(asked, now mesh.Instant, site mesh.Site, wall time.Time) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.note(site, reading{wall, now, now.Sub(asked)})
+	g.changes.Add(1)
 }
+
+// Changes counts the times that the gate has been told something new.
+func (g *Gate) Changes() uint64 { return g.changes.Load() }
 
 func (g *Gate) note(site mesh.Site, r reading) {
 	r.wall = r.wall.Round(0) // Drops the monotonic part, which would hide a clock's being set.
@@ -89,6 +95,7 @@ func (g *Gate) Opened(day Day) {
 	defer g.mu.Unlock()
 	if day > g.day {
 		g.day, g.toldAt = day, g.readings[g.site].at
+		g.changes.Add(1)
 	}
 }
 
