@@ -9,9 +9,7 @@ import (
 const maxWorkers = 8
 
 // mostWorkers leaves half the cores for the half of a busy node's work that is done away from its loop.
-func mostWorkers() int {
-	return int(envDuration("QM_WORKERS", 0)) + min((runtime.GOMAXPROCS(0)+1)/2, maxWorkers)*int(envDuration("QM_AUTO", 1))
-}
+func mostWorkers() int { return min((runtime.GOMAXPROCS(0)+1)/2, maxWorkers) }
 
 // fitEvery is long enough for the system's count of idle time, which is in steps of 10 ms.
 const fitEvery = 250 * time.Millisecond
@@ -20,9 +18,6 @@ const fitEvery = 250 * time.Millisecond
 func (c *crew) keepFitting() {
 	most := mostWorkers()
 	c.allow(most)
-	if envDuration("QM_FIT", 1) == 0 {
-		return
-	}
 	ticker := time.NewTicker(fitEvery)
 	defer ticker.Stop()
 	var before coreTimes
