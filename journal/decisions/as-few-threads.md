@@ -1,0 +1,55 @@
+# As few threads as the load needs
+
+Status: stands.
+
+**The problem.** Two limits pull in opposite ways. A busy node was one goroutine: under Firm it was full at little over half of a small machine's cores, and every shard waited for every other's steps.
+A quiet node pays mostly for waking threads, so [several fixed loops](several-loops.md) cost Day 0.6 cores, and on a machine with no core to spare they doubled the p99.
+
+## The design
+
+There is still [one loop](node-loop.md), but **its cycles may overlap, and a shard belongs to no thread.** A cycle holds each replica that it visits until it ends, and other cycles pass over that one.
+Events for a replica (a commit or a job has ended, a probe was answered, it is to stop) wait in its slot for whichever cycle holds it next.
+
+A **crew** of goroutines runs the cycles (`node/loop/crew.go`):
+
+- One worker does everything while no replica waits. A quiet node has one commit and one burst for each cycle, as before.
+- Another joins when a replica has waited for 1 ms, or when work comes while every worker is in a cycle of that length. It leaves when none has waited for half as long.
+- A replica whose last step was long begins a cycle of its own, so no other's output waits for it. While it steps, the next worker takes its neighbours. So a busy shard is alone on its thread, with nothing to place or move.
+- Four times a second, if a second worker has been wanted, the node reads how many of its cores were idle (`spare.go`). With none it allows one worker fewer, down to one. It never allows more than half of its cores.
+
+| option | why not |
+| --- | --- |
+| Fixed loops, each with a run of the shards | They were built. A hot contract still slows the seventh of the shards that share its loop, and a quiet node wakes up to eight threads. |
+| Fixed loops that one goroutine drives until it is busy | Our first plan. It needs a rule for handing over, one for handing back and one for moving a hot shard, and a window of admission for each loop. It reacts in the time that it takes to measure, which is too late for one long checkpoint. With one shard in each loop it is the design above. |
+| [Steps in parallel](node-loop-parallel.md) within a cycle | Each cycle waited for its slowest step. |
+| A goroutine for each shard | That was 0.1: a sync for every 1.2 edits. |
+
+We steer by the wait, and not by busy time, because the wait is what we want to bound. It also bounds the cost: workers leave while steps still gather half a millisecond of input.
+
+## What the shards share
+
+The locks are those of [several loops](several-loops.md#what-the-shards-share): one shared commit at a time, a lock on the count of texts, on the transfer window and on spare time, and a pause of the other cycles when a text must leave memory.
+Admission has one window and one set of weights for the node, as before, so a writer gains nothing by spreading its edits over shards. The pulse waits for every cycle under way, so one stuck shard still takes the node out of service.
+
+A step asked the pool's gate for the time through seven locked calls. That was 1.4% of a node's CPU at Peak, and all workers would meet there. Now a reading serves for 2 ms, or until the gate has news, and never while a day is about to end.
+
+## How it is checked
+
+- The simulator runs the real `Loop` with cycles that take up to 30 ms, and with one, two or four at once, changing at random (`TestSeedsWithOverlappingCycles`, and its twin for node groups). Other seeds run as they did. It still takes each step at one instant.
+- The crew runs on virtual time, under the race detector. Its law is that every input, write, job and timer is seen to, whatever the timing and however the number of workers changes.
+- `verify` ran with faults under the race detector, with four workers forced and a wait of 0.2 ms. It found no race and no wrong answer.
+
+## The failure that was left open
+
+With several loops, `verify --seed 546514390` under the race detector, on a starved machine, once left a node not ready for a minute while views kept changing.
+
+**It has nothing to do with threads.** We ran that seed with c50ab937, which has one loop and no locks, under the detector:
+
+| cores for three nodes and their load | after all three are stopped and started |
+| --- | --- |
+| five | They are ready after 30 s. No answer is wrong. |
+| one | The same failure: a node is not ready after a minute. Its log has 113 lines of new views and 25 of retirements. They agree 29 s after the load ends. |
+
+With one worker of the new build on one core, the cluster did not even finish starting. The detector makes a node about ten times slower, so each then had about a thirtieth of a core.
+All 64 shards change views at once, and some go without progress for longer than the 15 s after which a site is retired. A retired site must catch up and rejoin, which is more work. A node is ready only when all its shards serve at one moment.
+So the protocol's time limits assume some CPU, and nothing is lost without it. We read that mechanism from the logs, and did not time the single steps.
