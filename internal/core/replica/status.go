@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/checkpoint"
 	"quillmesh.dev/quillmesh/internal/core/pb"
@@ -96,7 +97,7 @@ type Counters struct {
 func (r *Replica) Condition() Condition {
 	c := Condition{
 		Serving: r.serving, Foreign: r.peers.Foreign(), Backfilled: r.state.Complete(), Retiring: r.view.Retiring(),
-		View: r.view.Current().Number, Applied: r.state.Applied(), Docs: r.state.Docs.InMemory(), Counters: r.counters,
+		View: r.view.Current().Number, Applied: r.state.Applied(), Docs: r.textsInMemory(), Counters: r.counters,
 	}
 	c.Erasures, c.Preloading = r.state.Docs.HasErasures(), r.view.Learner() && r.preloading()
 	c.Listing, c.LacksBytes = r.state.Docs.Listing(), r.lacksBytes()
@@ -115,4 +116,17 @@ func (r *Replica) lacksBytes() int {
 	const recordBytes, ledgerRowBytes = 200, 20 // as is usual
 	unlisted := r.state.Docs.Unlisted(int(r.state.PlacesTaken()))
 	return r.transfer.Lacking(unlisted) + unlisted*recordBytes + r.state.Archive.Missing()*ledgerRowBytes
+}
+
+// textsInMemory visits every open document, so a replica that has many, and is awake, counts them less often: at most once a second for each thousand.
+func (r *Replica) textsInMemory() int {
+	if r.clock.Now.Sub(r.texts.countedAt) >= time.Duration(r.texts.count)*time.Millisecond || r.sleep.asleep || !r.serving {
+		r.texts = textCount{r.state.Docs.InMemory(), r.clock.Now}
+	}
+	return r.texts.count
+}
+
+type textCount struct {
+	count     int
+	countedAt mesh.Instant
 }
