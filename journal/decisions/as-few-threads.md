@@ -15,7 +15,8 @@ A **crew** of goroutines runs the cycles (`node/loop/crew.go`):
 - One worker does everything while no replica waits. A quiet node has one commit and one burst for each cycle, as before.
 - Another joins when a replica has waited for 1 ms, or when work comes while every worker is in a cycle of that length. It leaves when none has waited for half as long.
 - A replica whose last step was long begins a cycle of its own, so no other's output waits for it. While it steps, the next worker takes its neighbours. So a busy shard is alone on its thread, with nothing to place or move.
-- Four times a second, if a second worker has been wanted, the node reads how many of its cores were idle (`spare.go`). With none it allows one worker fewer, down to one. It never allows more than half of its cores.
+- Workers may have half of the cores that the node can get, and eight at most. Four times a second, if a second worker has been wanted, it adds what it has used to what was idle (`fit.go`). So a node on a crowded machine keeps to one.
+  Our first rule took a worker away whenever no core was idle. We dropped it on reading: in an overload, refusals fill the cores, and the node would have gone back to one thread's ceiling just then.
 
 | option | why not |
 | --- | --- |
