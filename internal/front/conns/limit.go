@@ -238,6 +238,7 @@ type trackedConn struct {
 	drainedAt atomic.Int64 // how many had been read when it last began to
 	usedUp    atomic.Int64 // how many cannot be part of this header
 	firstRead sync.Once
+	outlet    outlet
 	counted   *countedConn // at a secure node
 	closed    atomic.Bool
 	used      atomic.Int64 // since the limiter was made
@@ -280,8 +281,6 @@ func (c *trackedConn) Read(b []byte) (int, error) {
 	}
 	return n, err
 }
-
-func (c *trackedConn) Write(b []byte) (int, error) { c.touch(); return c.Conn.Write(b) }
 
 // CloseWrite lets net/http see a refusal delivered before it hangs up.
 func (c *trackedConn) CloseWrite() error {

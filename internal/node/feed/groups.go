@@ -2,7 +2,6 @@ package feed
 
 import (
 	"cmp"
-	"context"
 	"slices"
 	"time"
 )
@@ -19,15 +18,17 @@ const (
 
 // A watcherSet is the watchers of one kind: the first few, and the groups of the rest.
 type watcherSet struct {
-	hasGroups chan struct{} // closed with the first group
+	parking parking // of the first few
 
 	// The rest is guarded by the feed's lock.
 	ungrouped int // watchers in no group
 	groups    []*wakeGroup
 }
 
-// A wakeGroup's fields are guarded by the feed's lock.
 type wakeGroup struct {
+	parking parking
+
+	// The rest is guarded by the feed's lock.
 	members int
 	woken   chan struct{} // closed and replaced to wake its members
 }
@@ -49,7 +50,7 @@ func (f *Feed) joinGroup(all *watcherSet) *wakeGroup {
 		g = &wakeGroup{woken: make(chan struct{})}
 		all.groups = append(all.groups, g)
 		if len(all.groups) == 1 {
-			close(all.hasGroups)
+			go f.wakeGroups(all)
 		}
 	}
 	g.members++
@@ -67,19 +68,18 @@ func (f *Feed) leaveGroup(all *watcherSet, g *wakeGroup) {
 }
 
 // wakeGroups wakes each group whenever the feed has changed since the last pass began.
-func (f *Feed) wakeGroups(ctx context.Context, all *watcherSet) {
-	for changed := all.hasGroups; ; {
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return
-		}
+func (f *Feed) wakeGroups(all *watcherSet) {
+	for {
 		f.mu.RLock()
-		groups := all.groups
-		changed = f.changed
+		groups, changed := all.groups, f.changed
 		f.mu.RUnlock()
 		for _, g := range groups {
 			f.wake(g)
+		}
+		select {
+		case <-changed:
+		case <-f.ended:
+			return
 		}
 	}
 }
@@ -93,7 +93,8 @@ func (f *Feed) wake(g *wakeGroup) {
 	}
 	time.Sleep(groupGap)
 	f.mu.Lock()
-	defer f.mu.Unlock()
 	close(g.woken)
 	g.woken = make(chan struct{})
+	f.mu.Unlock()
+	g.parking.writeAll()
 }

@@ -22,6 +22,7 @@ import (
 // Watcher is one client's place in a document's feed.
 type Watcher interface {
 	Next(ctx context.Context) ([]feed.Chunk, error)
+	WriteBy(feed.DirectWriter)
 	Close()
 }
 
@@ -76,6 +77,7 @@ type source struct {
 	at           feed.Position // where the subscription was last read
 	spare        []feed.Edit
 	beatAt       time.Time
+	beat         *time.Timer // goes off then
 }
 
 func (s *source) Pull(ctx context.Context, from feed.Position) (feed.Update, error) {
@@ -96,8 +98,19 @@ func (s *source) subscribe(ctx context.Context, p pull) (update, error) {
 	if err != nil {
 		return update{}, err
 	}
-	s.subscription, s.at, s.beatAt = subscription, start.Head, time.Now().Add(feed.BeatEvery)
+	s.subscription, s.at, s.beat = subscription, start.Head, time.NewTimer(feed.BeatEvery)
+	s.setBeat()
 	return update{Gap: start.Head != p.From, Head: start.Head, AsOf: s.node.TimeOf(start.FreshAt), Beat: true}, nil
+}
+
+// Feeds beat only at multiples of beatGrid since gridOrigin. Many then share the waking of one thread, which is most of an idle feed's cost.
+const beatGrid = 10 * time.Millisecond
+
+var gridOrigin = time.Now()
+
+func (s *source) setBeat() {
+	s.beatAt = gridOrigin.Add((time.Since(gridOrigin) + feed.BeatEvery).Truncate(beatGrid))
+	s.beat.Reset(time.Until(s.beatAt))
 }
 
 var errSubscriptionBroke = errors.New("the replica has stopped, or jumped to a snapshot")
@@ -105,7 +118,7 @@ var errSubscriptionBroke = errors.New("the replica has stopped, or jumped to a s
 func (s *source) draw(ctx context.Context) (feed.Update, error) {
 	select {
 	case <-s.subscription.Wake():
-	case <-time.After(time.Until(s.beatAt)):
+	case <-s.beat.C:
 	case <-ctx.Done():
 		return feed.Update{}, ctx.Err()
 	}
@@ -120,7 +133,7 @@ func (s *source) draw(ctx context.Context) (feed.Update, error) {
 		u.Events = feed.ChangeEvent(drawn.Head.Version, drawn.Edits)
 	}
 	if u.Beat {
-		s.beatAt = time.Now().Add(feed.BeatEvery)
+		s.setBeat()
 	}
 	s.at, s.spare = drawn.Head, drawn.Edits
 	return u, nil
