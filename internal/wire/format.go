@@ -33,6 +33,8 @@ const (
 	ChosenPlaces
 	// ClosedDaysApart is a checkpoint whose closed days of the pool's draws are in rows of their own.
 	ClosedDaysApart
+	// PlacesByLoad is the plan by which a busy site evens out its nodes' work. It stores nothing, but neighbours must plan alike.
+	PlacesByLoad
 )
 
 // features is the one table of what each format turns on. A released format gets no more rows.
@@ -46,6 +48,7 @@ var features = map[Feature]struct {
 	ChosenPlaces: {"a place that outlasts a concurrent move", 13},
 
 	ClosedDaysApart: {"a checkpoint that writes each closed day once", 13},
+	PlacesByLoad:    {"placing shards by their load", 13},
 }
 
 // Format is the one that turns the feature on.

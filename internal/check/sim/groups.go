@@ -12,6 +12,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/cluster"
 	"quillmesh.dev/quillmesh/internal/node/placement"
+	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 // groups is a World whose sites are groups of nodes. They found all 64 shards, and place and move them by themselves.
@@ -25,8 +26,9 @@ type groups struct {
 	// narrow is how long a large message takes from one site to another, while small ones pass as ever.
 	narrow [mesh.Sites][mesh.Sites]time.Duration
 
-	losesEdits  bool // by design, so copies may be erased that have the last of something
-	carriesAsks bool // otherwise requests for quota are dropped, since the pool is ample
+	losesEdits  bool        // by design, so copies may be erased that have the last of something
+	carriesAsks bool        // otherwise requests for quota are dropped, since the pool is ample
+	placesIn    wire.Format // the format as the reconcilers see it
 	GroupCoverage
 }
 
@@ -120,7 +122,7 @@ func (g *groups) unsettled() string {
 		if layout.Table.Claims != g.machines[0].node.directory.Layout().Table.Claims {
 			return fmt.Sprintf("%v has another table", m)
 		}
-		if fair := mesh.Shards / len(g.at(m.site)); layout.Mine.Len() < fair || layout.Mine.Len() > fair+1 {
+		if !g.hostsItsShare(m) {
 			return fmt.Sprintf("%v hosts %d shards", m, layout.Mine.Len())
 		}
 		if len(n.hosted) != layout.Mine.Len() {
@@ -138,6 +140,20 @@ func (g *groups) unsettled() string {
 		}
 	}
 	return ""
+}
+
+func (g *groups) hostsItsShare(m *machine) bool {
+	layout, fair := m.node.directory.Layout(), mesh.Shards/len(g.at(m.site))
+	if !layout.Table.IsBusy() {
+		return layout.Mine.Len() == fair || layout.Mine.Len() == fair+1
+	}
+	work, total := 0, 0
+	for shard := range placement.All.Each() {
+		if total += 1 + layout.Table.Loads[shard].Units; layout.Mine.Has(shard) {
+			work += 1 + layout.Table.Loads[shard].Units
+		}
+	}
+	return 10*max(work*len(g.at(m.site))-total, total-work*len(g.at(m.site))) <= total
 }
 
 // settle lets the faults run out. Then each node must host its share and no more, and every site must acknowledge.

@@ -24,8 +24,7 @@ func (t *Table) Plan(site mesh.Site, willing []string) (plan [mesh.Shards]string
 			}
 		}
 	}
-	// Homes line up across sites of one size, so that a node shares shards with only two others.
-	home := func(shard mesh.Shard) string { return nodes[int(shard)%len(nodes)] }
+	home := func(shard mesh.Shard) string { return homeOf(shard, nodes) }
 	host := func(shard mesh.Shard) string { return t.Host(site, shard) }
 	place(func(shard mesh.Shard) string {
 		if host(shard) != home(shard) {
@@ -40,6 +39,9 @@ func (t *Table) Plan(site mesh.Site, willing []string) (plan [mesh.Shards]string
 	})
 	return plan
 }
+
+// homeOf takes sorted nodes. Homes line up across sites of one size, so that a node shares shards with only two others.
+func homeOf(shard mesh.Shard, nodes []string) string { return nodes[int(shard)%len(nodes)] }
 
 // placeBusy plans the busy shards, and returns what each node carries of them.
 // One leaves its host only if that has more than its share, and another would be better off than it was.

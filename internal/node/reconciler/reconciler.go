@@ -16,6 +16,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/directory"
 	"quillmesh.dev/quillmesh/internal/node/placement"
+	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 const (
@@ -61,6 +62,7 @@ type Config struct {
 	Copies    placement.Set           // the shards that have data on the disk
 	States    [mesh.Shards]view.State // of those, as replica.StateOnDisk gives them
 	Log       *slog.Logger
+	Format    func() wire.Format // that is on; nil for the base
 	// Founding is called before a replica is let found its shard, and Founded once it has, before the table says so.
 	// Either may be nil.
 	Founding, Founded func()
@@ -98,7 +100,7 @@ func New[R Replica](config Config, env Environment[R]) *Reconciler[R] {
 	d, now := config.Directory, env.Now()
 	r := &Reconciler[R]{env: env, directory: d, site: d.Site(), startedAt: now, copies: config.Copies}
 	r.founding, r.founded = config.Founding, config.Founded
-	r.planner = newPlanner(d, now, d.Layout().Table.Founded|config.Copies == 0, r.learnersState)
+	r.planner = newPlanner(d, config.Format, now, d.Layout().Table.Founded|config.Copies == 0, r.learnersState)
 	r.events = eventLog{log: config.Log, directory: d}
 	r.plan.Store(new([mesh.Shards]string))
 	for shard, state := range config.States {

@@ -1,0 +1,53 @@
+package sim
+
+import (
+	"fmt"
+	"io"
+	"testing"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/node/placement"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// The loads are written in the table, since the simulator cannot carry a firm's. Its clients edit the shards that are called busiest.
+func TestBusyNodeGroupsEvenOutTheirWorkUnderFaults(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, max(2, *groupSeeds/4), func(seed uint64, trace io.Writer) error {
+		g := newGroups(seed, trace)
+		g.placesIn = wire.NewestFormat
+		if err := g.play(0, g.settle, g.reportLoadsNodeByNode, g.settle, g.expectNoMoves, g.chaos, g.settle, g.loseNode, g.settle, g.auditGroups); err != nil {
+			return fmt.Errorf("seed %d: %w", seed, err)
+		}
+		return nil
+	})
+}
+
+// reportLoadsNodeByNode has the first site's nodes speak a second apart. No shard may move on half of the news.
+func (g *groups) reportLoadsNodeByNode() {
+	claims, nodes := g.machines[0].node.directory.Layout().Table.Claims, g.at(0)
+	for _, m := range nodes {
+		mine := m.node.directory.Layout().Mine
+		m.node.directory.Amend(func(t *placement.Table) {
+			for shard := range mine.Each() {
+				t.Loads[shard] = placement.Load{Generation: 1, Units: 1}
+				if shard%6 == 0 && shard < 24 { // These begin on the first node, of two or of three.
+					t.Loads[shard].Units = 10
+				}
+			}
+		})
+		g.run(time.Second)
+	}
+	if nodes[0].node.directory.Layout().Table.Claims != claims {
+		g.failf("needless move: a shard has moved as soon as the loads were heard")
+	} else if g.hostsItsShare(nodes[0]) {
+		g.failf("the loads are even already")
+	}
+}
+
+func (g *groups) expectNoMoves() {
+	claims := g.machines[0].node.directory.Layout().Table.Claims
+	if g.run(8 * time.Second); g.machines[0].node.directory.Layout().Table.Claims != claims {
+		g.failf("needless move: the loads have not changed")
+	}
+}

@@ -1,0 +1,102 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+const (
+	// spreadFrom is the load, in units, from which a site's shards are placed by their work, and no longer by their number.
+	spreadFrom = 20
+	// A node is left alone while it is within one part in tolerance of the mean.
+	tolerance = 10
+)
+
+// work is what a shard costs its host. Its steps and messages cost about one unit, whatever they carry.
+func (t *Table) work(shard mesh.Shard) int { return 1 + t.Loads[shard].Units }
+
+// IsBusy reports whether the shards have so much load that Spread should place them, and not Plan.
+func (t *Table) IsBusy() bool {
+	units := 0
+	for _, load := range t.Loads {
+		units += load.Units
+	}
+	return units >= spreadFrom
+}
+
+// Spread is Plan for a busy site. A move copies a whole shard, so it makes few, and stops as soon as every node is near the mean.
+func (t *Table) Spread(site mesh.Site, willing []string) [mesh.Shards]string {
+	if len(willing) == 0 {
+		return [mesh.Shards]string{}
+	}
+	s := spreading{Table: t, nodes: slices.Sorted(slices.Values(willing)), carried: make(map[string]int, len(willing))}
+	var homeless []mesh.Shard
+	for shard := range All.Each() {
+		if host := t.Host(site, shard); slices.Contains(s.nodes, host) {
+			s.put(shard, host)
+		} else {
+			homeless = append(homeless, shard)
+		}
+	}
+	slices.SortStableFunc(homeless, func(a, b mesh.Shard) int { return cmp.Compare(t.work(b), t.work(a)) })
+	for _, shard := range homeless {
+		s.put(shard, slices.MinFunc(s.nodes, s.byWork))
+	}
+	// A node that can give nothing away has one shard that outweighs the rest. Those are then evened out without it.
+	for among := slices.Clone(s.nodes); !s.isEven(among); {
+		from, to := slices.MaxFunc(among, s.byWork), slices.MinFunc(among, s.byWork)
+		if shard, found := s.bestToMove(from, to); found {
+			s.carried[from] -= t.work(shard)
+			s.put(shard, to)
+		} else {
+			among = slices.DeleteFunc(among, func(node string) bool { return node == from })
+		}
+	}
+	return s.plan
+}
+
+// spreading is a plan in the making.
+type spreading struct {
+	*Table
+	nodes   []string
+	plan    [mesh.Shards]string
+	carried map[string]int
+}
+
+func (s *spreading) put(shard mesh.Shard, node string) {
+	s.plan[shard] = node
+	s.carried[node] += s.work(shard)
+}
+
+func (s *spreading) byWork(a, b string) int { return cmp.Compare(s.carried[a], s.carried[b]) }
+
+func (s *spreading) isEven(nodes []string) bool {
+	total := 0
+	for _, node := range nodes {
+		total += s.carried[node]
+	}
+	return !slices.ContainsFunc(nodes, func(node string) bool { return tolerance*abs(s.carried[node]*len(nodes)-total) > total })
+}
+
+// bestToMove picks among the shards that would leave two nodes nearer to each other. Every move so lowers the sum of squares, and the moves end.
+// It prefers one that goes home without overshooting, then the one that evens them best, and then the lighter.
+func (s *spreading) bestToMove(from, to string) (best mesh.Shard, found bool) {
+	gap := s.carried[from] - s.carried[to]
+	cost := func(shard mesh.Shard) []int {
+		work, away := s.work(shard), 1
+		if homeOf(shard, s.nodes) == to && 2*work <= gap {
+			away = 0
+		}
+		return []int{away, abs(gap - 2*work), work}
+	}
+	for shard := range All.Each() {
+		if s.plan[shard] == from && s.work(shard) < gap && (!found || slices.Compare(cost(shard), cost(best)) < 0) {
+			best, found = shard, true
+		}
+	}
+	return best, found
+}
+
+func abs(n int) int { return max(n, -n) }
