@@ -217,13 +217,8 @@ func (r *run) close() {
 	r.watchers.Wait()
 	for _, s := range r.sites {
 		s.client.Close()
-		if s.light != nil {
-			s.light.sender.close()
-		}
-		for _, l := range s.senders {
-			l.close()
-		}
 	}
+	r.hangUp()
 	if r.lab != nil {
 		r.lab.Close()
 	}

@@ -265,10 +265,13 @@ func (r *run) ownerOf(ctx context.Context, doc *document, s *site) *sender {
 	return nil
 }
 
+// atOnce is how many documents are written or checked at a time. Each keeps its connection for the next, which spares a handshake between sites.
+const atOnce = 768
+
 // each calls f for every number below n, many at a time, and stops at the first error.
 func each(ctx context.Context, n int, f func(ctx context.Context, i int) error) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(768)
+	group.SetLimit(atOnce)
 	for i := 0; i < n && ctx.Err() == nil; i++ {
 		group.Go(func() error { return f(ctx, i) })
 	}

@@ -18,6 +18,7 @@ type reading struct {
 	at             time.Time
 	cpu            time.Duration
 	resident, heap int64
+	missed         bool  // a node that is not local gave no metrics, though it may have been running
 	snapshot       int64 // its latest snapshot, and all the chunks that it has pulled
 	peak           int64 // of resident, since the process started. For a node that is not local, only its present value is known.
 }
@@ -52,7 +53,7 @@ func (r *run) readNode(ctx context.Context, l *sender) reading {
 		heap:     int64(metrics["go_gc_heap_live_bytes"]),
 		snapshot: int64(metrics["quillmesh_snapshot_bytes"] + metrics["quillmesh_chunk_bytes_pulled_total"]),
 	}
-	m.peak = m.resident
+	m.peak, m.missed = m.resident, l.node == nil && m.resident == 0
 	if l.node != nil {
 		m.name = l.node.Name
 		if usage, err := l.node.Usage(); err == nil {
@@ -76,14 +77,14 @@ func (r *run) scrape(ctx context.Context, l *sender) map[string]float64 {
 	return metrics
 }
 
-// costs leaves out a node that was down at the end. One that restarted is charged for its new process only.
+// costs leaves out a node that was down at the end, or whose start was missed. One that restarted is charged for its new process only.
 func costs(before, after []reading) (list []NodeCost) {
 	for i, end := range after {
 		start := before[i]
 		if end.cpu < start.cpu {
 			start.cpu = 0
 		}
-		if end.resident > 0 {
+		if end.resident > 0 && !start.missed {
 			cores := (end.cpu - start.cpu).Seconds() / end.at.Sub(start.at).Seconds()
 			list = append(list, NodeCost{end.name, round(cores), megabytes(end.resident), megabytes(end.heap)})
 		}

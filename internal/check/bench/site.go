@@ -45,7 +45,7 @@ func (r *run) connect(targets []Site) error {
 			return errors.New("the CA holds no PEM certificate")
 		}
 	}
-	r.http = &http.Client{Transport: &http.Transport{TLSClientConfig: config, MaxIdleConnsPerHost: 32}}
+	r.http = &http.Client{Transport: &http.Transport{TLSClientConfig: config, MaxIdleConnsPerHost: atOnce, MaxIdleConns: atOnce, IdleConnTimeout: idleLimit}}
 	for i, target := range targets {
 		s, err := r.newSite(i, target, config)
 		if err != nil {
@@ -97,6 +97,18 @@ func (r *run) floor(s, away *site) time.Duration {
 	return 2 * r.delay(s, s.nearest[1])
 }
 
+// hangUp ends the connections that carry edits, for good.
+func (r *run) hangUp() {
+	for _, s := range r.sites {
+		if s.light != nil {
+			s.light.sender.close()
+		}
+		for _, l := range s.senders {
+			l.close()
+		}
+	}
+}
+
 // runs counts those under way in this process, which share its descriptors.
 var runs atomic.Int64
 
@@ -114,16 +126,27 @@ func (r *run) shareConnections(watchers int) error {
 	if spare < 300 {
 		return fmt.Errorf("%d open files are too few for %d watchers: raise ulimit -n, or scale the load down", descriptors, watchers)
 	}
-	weight := func(s *site) float64 { return (r.floor(s, nil) + 10*time.Millisecond).Seconds() }
+	r.allowConnections(spare)
+	return nil
+}
+
+// allowConnections gives an eighth of its due to a site that gets only our retries.
+func (r *run) allowConnections(spare int) {
+	weight := func(s *site) float64 {
+		held := (r.floor(s, nil) + 10*time.Millisecond).Seconds()
+		if !slices.Contains(r.homes, s) {
+			return held / 8
+		}
+		return held
+	}
 	var total float64
-	for _, s := range r.homes {
+	for _, s := range r.sites {
 		total += weight(s)
 	}
 	for _, s := range r.sites {
 		share := int(float64(spare) * weight(s) / total)
 		s.allowance.Store(int64(min(share, cmp.Or(r.Connections, share))))
 	}
-	return nil
 }
 
 // request is for what the client package does not do. It makes one attempt.
