@@ -46,6 +46,7 @@ type batching struct {
 	busy   atomic.Bool
 	// These are when it was last busy or starved, and last above quietRate. They count from since, so a start is busy too.
 	pressedAt, workedAt atomic.Int64
+	starvedUntil        atomic.Int64 // loadLasts after it last was
 
 	starvation starvation
 }
@@ -59,6 +60,9 @@ func (b *batching) adjust(rate float64, late time.Duration, ready bool) {
 	now := int64(time.Since(b.since))
 	if busy || starved {
 		b.pressedAt.Store(now)
+	}
+	if starved {
+		b.starvedUntil.Store(now + int64(loadLasts))
 	}
 	if rate > quietRate {
 		b.workedAt.Store(now)
@@ -87,6 +91,11 @@ func (b *batching) load() document.Load {
 		return document.Working
 	}
 	return document.Quiet
+}
+
+// Starved reports whether the node has lately been short of CPU. That outlasts the shortage, which may have ended only because the node is sparing itself.
+func (n *Runtime) Starved() bool {
+	return n.batching.starvedUntil.Load() > int64(time.Since(n.batching.since))
 }
 
 func (b *batching) stop() { b.damper.Keep(false) }

@@ -65,7 +65,7 @@ type server struct {
 	gateway       *gateway.Gateway
 	cursors       *rooms
 	huge          *pacer
-	shed          *pacer
+	shed          *shedding
 }
 
 // Handler is a node's API.
@@ -98,7 +98,7 @@ func assemble(ctx context.Context, n Node, table *dispatch.Table, debts gateway.
 		bodies:  n.Bodies(),
 		agents:  &agentTotals{},
 		huge:    newHugePacer(),
-		shed:    newShedPacer(),
+		shed:    newShedding(n.Starved),
 		cursors: &rooms{byDoc: map[string]*room{}},
 	}
 	s.largestBody = s.bodies.Limit()/2 - 1

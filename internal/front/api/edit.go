@@ -84,7 +84,7 @@ func (s *server) edit(c *call) error {
 	ack, err := docs.EditOp.Do(&c.req, edit)
 	if err != nil {
 		if problem.Has(err, problem.Overloaded) {
-			s.shed.wait()
+			s.shed.hold(1)
 		}
 		return err
 	}

@@ -233,6 +233,8 @@ func (w *fakeWatcher) Next(ctx context.Context) ([]feed.Chunk, error) {
 	return []feed.Chunk{{Bytes: fmt.Appendf(nil, "event: reset\ndata: %s\n\n", data)}}, err
 }
 
+func (n *fakeNode) Starved() bool { return false }
+
 func (w *fakeWatcher) WriteBy(feed.DirectWriter) {}
 
 func (w *fakeWatcher) Close() {}

@@ -22,10 +22,38 @@ const (
 	shedWithin   = 500 * time.Millisecond
 )
 
+// A starved node has no core to spare, and every refusal takes its time from the edits. So it makes few at once, and holds the rest
+// for as long as they tell clients to wait. A client that sends again at once then costs no more than one that does as it is told.
+const (
+	starvedShedEachCore = 100
+	starvedShedWithin   = time.Second
+)
+
 func newHugePacer() *pacer { return &pacer{every: hugePieceEvery, most: time.Hour} }
 
-func newShedPacer() *pacer {
-	return &pacer{every: time.Second / time.Duration(shedEachCore*min(runtime.GOMAXPROCS(0), shedCores)), most: shedWithin}
+func newShedPacer() *pacer { return pacerForCores(shedEachCore, shedWithin) }
+
+func pacerForCores(eachCore int, most time.Duration) *pacer {
+	return &pacer{every: time.Second / time.Duration(eachCore*min(runtime.GOMAXPROCS(0), shedCores)), most: most}
+}
+
+// shedding delays the refusals of an overloaded node.
+type shedding struct {
+	isStarved      func() bool
+	usual, starved *pacer
+}
+
+func newShedding(isStarved func() bool) *shedding {
+	return &shedding{isStarved, newShedPacer(), pacerForCores(starvedShedEachCore, starvedShedWithin)}
+}
+
+// hold delays an answer that costs about as much as so many refused requests.
+func (s *shedding) hold(requests int) {
+	if s.isStarved() {
+		s.starved.waitFor(requests)
+	} else {
+		s.usual.waitFor(requests)
+	}
 }
 
 // pacer hands out moments that are so far apart, unless the wait would be too long.
