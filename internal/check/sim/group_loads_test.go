@@ -51,3 +51,27 @@ func (g *groups) expectNoMoves() {
 		g.failf("needless move: the loads have not changed")
 	}
 }
+
+func TestALateNodeGivesShardsAwayUnlessItsNeighboursAreLateToo(t *testing.T) {
+	t.Parallel()
+	g := newGroups(1, nil)
+	g.placesIn = wire.NewestFormat
+	err := g.play(0, g.settle, g.reportLoadsNodeByNode, g.settle, func() {
+		slow := g.at(0)[0].node
+		before, claims := slow.directory.Layout().Mine, slow.directory.Layout().Table.Claims
+		for _, m := range append(g.at(1), g.at(0)[0]) {
+			m.node.replicas.SetLate(true)
+		}
+		relieved := g.await(time.Minute, func() bool { return before&^slow.directory.Layout().Mine != 0 })
+		if slow.replicas.SetLate(false); !relieved {
+			g.failf("the late node keeps all its shards")
+		}
+		if g.run(5 * time.Second); slow.directory.Layout().Table.Claims[1] != claims[1] {
+			g.failf("needless move: all the nodes of that site are late")
+		}
+		g.expectEverySite(3 * time.Second)
+	}, g.auditGroups)
+	if err != nil {
+		t.Error(err)
+	}
+}

@@ -297,7 +297,11 @@ type News struct {
 	// The digest of the placement table on its disk.
 	SavedTable uint64 `protobuf:"fixed64,20,opt,name=saved_table,json=savedTable,proto3" json:"saved_table,omitempty"`
 	// The sites all of whose nodes' tables it has heard since it started.
-	HeardWhole    uint32 `protobuf:"varint,21,opt,name=heard_whole,json=heardWhole,proto3" json:"heard_whole,omitempty"`
+	HeardWhole uint32 `protobuf:"varint,21,opt,name=heard_whole,json=heardWhole,proto3" json:"heard_whole,omitempty"`
+	// Its edits wait for a core, or for their shards' steps.
+	Late bool `protobuf:"varint,40,opt,name=late,proto3" json:"late,omitempty"`
+	// By how many steps it is to be given less work than its neighbours.
+	Handicap      uint32 `protobuf:"varint,41,opt,name=handicap,proto3" json:"handicap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -426,6 +430,20 @@ func (x *News) GetSavedTable() uint64 {
 func (x *News) GetHeardWhole() uint32 {
 	if x != nil {
 		return x.HeardWhole
+	}
+	return 0
+}
+
+func (x *News) GetLate() bool {
+	if x != nil {
+		return x.Late
+	}
+	return false
+}
+
+func (x *News) GetHandicap() uint32 {
+	if x != nil {
+		return x.Handicap
 	}
 	return 0
 }
@@ -1967,7 +1985,7 @@ const file_internal_core_pb_node_proto_rawDesc = "" +
 	"\achanged\x18\x05 \x01(\x04R\achanged\x12-\n" +
 	"\bstatuses\x18\x06 \x03(\v2\x11.quillmesh.StatusR\bstatuses\x12\x1d\n" +
 	"\n" +
-	"same_state\x18\a \x01(\x06R\tsameState\"\xb8\x03\n" +
+	"same_state\x18\a \x01(\x06R\tsameState\"\xe8\x03\n" +
 	"\x04News\x12\x18\n" +
 	"\aleaving\x18\x01 \x01(\x04R\aleaving\x12\x18\n" +
 	"\alearned\x18\x02 \x01(\x04R\alearned\x12+\n" +
@@ -1986,7 +2004,9 @@ const file_internal_core_pb_node_proto_rawDesc = "" +
 	"\vsaved_table\x18\x14 \x01(\x06R\n" +
 	"savedTable\x12\x1f\n" +
 	"\vheard_whole\x18\x15 \x01(\rR\n" +
-	"heardWhole\"6\n" +
+	"heardWhole\x12\x12\n" +
+	"\x04late\x18( \x01(\bR\x04late\x12\x1a\n" +
+	"\bhandicap\x18) \x01(\rR\bhandicap\"6\n" +
 	"\x06Gossip\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\fR\x05table\"W\n" +

@@ -4,7 +4,10 @@ import (
 	"bytes"
 	"math/rand/v2"
 	"net/http/httptest"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/node/feed"
@@ -41,4 +44,32 @@ func TestAHugeEventArrivesWhole(t *testing.T) {
 	if err := out.send(feed.Chunk{Bytes: event}); err != nil || !bytes.Equal(got.Body.Bytes(), event) {
 		t.Errorf("%d of %d bytes arrived, or others: %v", got.Body.Len(), len(event), err)
 	}
+}
+
+// Each client sends again the moment that it is refused.
+func TestAStarvedNodeRefusesACrowdNoOftenerThanItAsksThemToRetry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const clients, lasts = 2000, 5 * time.Second
+		s := newShedding(func() bool { return true })
+		var refusals atomic.Int64
+		var crowd sync.WaitGroup
+		began := time.Now()
+		if s.hold(1); time.Since(began) > 0 {
+			t.Error("a single refusal is held")
+		}
+		for range clients {
+			crowd.Go(func() {
+				for time.Since(began) < lasts {
+					asked := time.Now()
+					if s.hold(1); time.Since(asked) > time.Second {
+						t.Errorf("a refusal is held for %v", time.Since(asked))
+					}
+					refusals.Add(1)
+				}
+			})
+		}
+		if crowd.Wait(); refusals.Load() > clients*int64(lasts/time.Second+1) {
+			t.Errorf("%d clients were refused %d times in %v", clients, refusals.Load(), lasts)
+		}
+	})
 }

@@ -20,6 +20,8 @@ type Announcement struct {
 	Watching placement.Set
 	Draining bool
 	Failing  bool // a write to its disk has failed lately, or it is out of service
+	Late     bool // its edits wait for a core, or for their shards' steps
+	Handicap int  // see placement.Strain
 }
 
 // Unwilling reports whether the node wants no shards.
@@ -48,6 +50,7 @@ type Flags struct {
 func (n *News) proto() *pb.News {
 	return &pb.News{
 		Leaving: uint64(n.Leaving), Learned: uint64(n.Learned), Draining: n.Draining, Failing: n.Failing,
+		Late: n.Late, Handicap: uint32(n.Handicap),
 		UnixMicroseconds: n.Wall.UnixMicro(), ClusterId: n.ClusterID, HadDisk: n.HadDisk, Url: []byte(n.URL), Build: []byte(n.Build),
 		MemoryBytes: n.MemoryBytes, HistoryNanoseconds: int64(n.History), ReadsFormat: uint32(n.ReadsFormat), SavedTable: n.SavedTable, HeardWhole: uint32(n.HeardWhole),
 	}
@@ -57,6 +60,7 @@ func newsFromProto(m *pb.News) News {
 	return News{
 		Announcement: Announcement{
 			Leaving: placement.Set(m.GetLeaving()), Learned: placement.Set(m.GetLearned()), Draining: m.GetDraining(), Failing: m.GetFailing(),
+			Late: m.GetLate(), Handicap: int(m.GetHandicap()),
 		},
 		Wall: time.UnixMicro(m.GetUnixMicroseconds()), ClusterID: m.GetClusterId(), HadDisk: m.GetHadDisk(), ReadsFormat: int(m.GetReadsFormat()),
 		URL: string(m.GetUrl()), Build: string(m.GetBuild()), Flags: Flags{m.GetMemoryBytes(), time.Duration(m.GetHistoryNanoseconds())},

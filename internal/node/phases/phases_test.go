@@ -57,3 +57,18 @@ func TestAnEditThatWasNotDrawnLeavesNothing(t *testing.T) {
 		t.Errorf("kept %v", r.samples)
 	}
 }
+
+func TestLatelyLeavesOutOlderEditsWhereverTheRingBegins(t *testing.T) {
+	var r Recent
+	for range kept + 5 {
+		play(&r, time.Millisecond)
+	}
+	play(&r, 2*time.Second)
+	play(&r, 2200*time.Millisecond)
+	if got := r.Lately(Document, start.Add(2300*time.Millisecond)); got != 2100*time.Millisecond {
+		t.Errorf("the last two waited %v", got)
+	}
+	if got := r.Lately(Document, start.Add(time.Minute)); got != 0 {
+		t.Errorf("none waited %v", got)
+	}
+}

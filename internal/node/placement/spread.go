@@ -27,11 +27,12 @@ func (t *Table) IsBusy() bool {
 }
 
 // Spread is Plan for a busy site. A move copies a whole shard, so it makes few, and stops as soon as every node is near the mean.
-func (t *Table) Spread(site mesh.Site, willing []string) [mesh.Shards]string {
+// Handicaps has each node's Strain.Handicap.
+func (t *Table) Spread(site mesh.Site, willing []string, handicaps map[string]int) [mesh.Shards]string {
 	if len(willing) == 0 {
 		return [mesh.Shards]string{}
 	}
-	s := spreading{Table: t, nodes: slices.Sorted(slices.Values(willing)), carried: make(map[string]int, len(willing))}
+	s := spreading{Table: t, nodes: slices.Sorted(slices.Values(willing)), handicaps: handicaps, carried: make(map[string]int, len(willing))}
 	var homeless []mesh.Shard
 	for shard := range All.Each() {
 		if host := t.Host(site, shard); slices.Contains(s.nodes, host) {
@@ -48,7 +49,7 @@ func (t *Table) Spread(site mesh.Site, willing []string) [mesh.Shards]string {
 	for among := slices.Clone(s.nodes); !s.isEven(among); {
 		from, to := slices.MaxFunc(among, s.byWork), slices.MinFunc(among, s.byWork)
 		if shard, found := s.bestToMove(from, to); found {
-			s.carried[from] -= t.work(shard)
+			s.carried[from] -= s.workAt(from, shard)
 			s.put(shard, to)
 		} else {
 			among = slices.DeleteFunc(among, func(node string) bool { return node == from })
@@ -60,14 +61,19 @@ func (t *Table) Spread(site mesh.Site, willing []string) [mesh.Shards]string {
 // spreading is a plan in the making.
 type spreading struct {
 	*Table
-	nodes   []string
-	plan    [mesh.Shards]string
-	carried map[string]int
+	nodes     []string
+	handicaps map[string]int
+	plan      [mesh.Shards]string
+	carried   map[string]int // sums of workAt
+}
+
+func (s *spreading) workAt(node string, shard mesh.Shard) int {
+	return s.work(shard) * (handicapSteps + min(s.handicaps[node], handicapSteps))
 }
 
 func (s *spreading) put(shard mesh.Shard, node string) {
 	s.plan[shard] = node
-	s.carried[node] += s.work(shard)
+	s.carried[node] += s.workAt(node, shard)
 }
 
 func (s *spreading) byWork(a, b string) int { return cmp.Compare(s.carried[a], s.carried[b]) }
@@ -80,19 +86,19 @@ func (s *spreading) isEven(nodes []string) bool {
 	return !slices.ContainsFunc(nodes, func(node string) bool { return tolerance*abs(s.carried[node]*len(nodes)-total) > total })
 }
 
-// bestToMove picks among the shards that would leave two nodes nearer to each other. Every move so lowers the sum of squares, and the moves end.
+// bestToMove picks among the shards that would leave both nodes with less than the fuller has now. So the moves end.
 // It prefers one that goes home without overshooting, then the one that evens them best, and then the lighter.
 func (s *spreading) bestToMove(from, to string) (best mesh.Shard, found bool) {
 	gap := s.carried[from] - s.carried[to]
 	cost := func(shard mesh.Shard) []int {
-		work, away := s.work(shard), 1
-		if homeOf(shard, s.nodes) == to && 2*work <= gap {
+		left, away := gap-s.workAt(from, shard)-s.workAt(to, shard), 1
+		if homeOf(shard, s.nodes) == to && left >= 0 {
 			away = 0
 		}
-		return []int{away, abs(gap - 2*work), work}
+		return []int{away, abs(left), s.work(shard)}
 	}
 	for shard := range All.Each() {
-		if s.plan[shard] == from && s.work(shard) < gap && (!found || slices.Compare(cost(shard), cost(best)) < 0) {
+		if s.plan[shard] == from && s.workAt(to, shard) < gap && (!found || slices.Compare(cost(shard), cost(best)) < 0) {
 			best, found = shard, true
 		}
 	}

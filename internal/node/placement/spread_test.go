@@ -29,7 +29,7 @@ func TestSpreadsComeToRestWithNoNodeFarAboveAnother(t *testing.T) {
 	for step := range 1000 {
 		nodes := strings.Split("abcdefghijklmnopqrst", "")[random.IntN(3) : 3+step/60]
 		table.Loads[random.IntN(mesh.Shards)].Units = random.IntN(3) + max(0, random.IntN(400)-360)
-		comeToRest(t, table, random, func() [mesh.Shards]string { return table.Spread(0, nodes) })
+		comeToRest(t, table, random, func() [mesh.Shards]string { return table.Spread(0, nodes, nil) })
 		carried, lightest, total := map[string]int{}, map[string]int{}, 0
 		for shard := range All.Each() {
 			host, work := table.Host(0, shard), table.work(shard)
@@ -72,7 +72,7 @@ func TestAFirmsLoadIsEvenedOutByAFewMoves(t *testing.T) {
 			return busiest, carried[busiest], moves
 		}
 		first, before, movesBefore := after((*Table).Plan)
-		_, now, moves := after((*Table).Spread)
+		_, now, moves := after(func(t *Table, site mesh.Site, nodes []string) [mesh.Shards]string { return t.Spread(site, nodes, nil) })
 		t.Logf("%+v: by number, node %s has %.2f of the mean after %d moves; by work, the busiest has %.2f after %d", c, first, before, movesBefore, now, moves)
 		if now > 1.25 || now >= before || moves > 6 {
 			t.Errorf("%+v: the busiest node has %.2f of the mean after %d moves, and had %.2f", c, now, moves, before)
@@ -87,10 +87,30 @@ func TestASmallChangeOfLoadMovesNothing(t *testing.T) {
 	for shard := range table.Loads {
 		table.Loads[shard].Units = 2
 	}
-	if table.Loads[0].Units = 8; table.Spread(0, nodes) != before {
+	if table.Loads[0].Units = 8; table.Spread(0, nodes, nil) != before {
 		t.Error("a node that has 9% more than the mean gives a shard away")
 	}
-	if table.Loads[0].Units = 10; table.Spread(0, nodes) == before {
+	if table.Loads[0].Units = 10; table.Spread(0, nodes, nil) == before {
 		t.Error("a node that has 12% more than the mean keeps all its shards")
+	}
+}
+
+func TestASlowNodeGetsLessAndTheMovesEnd(t *testing.T) {
+	random, table, nodes := rand.New(rand.NewPCG(7, 8)), &Table{}, []string{"a", "b", "c", "d"}
+	for step := range 500 {
+		table.Loads[random.IntN(mesh.Shards)].Units = random.IntN(3)
+		handicaps := map[string]int{nodes[step%4]: random.IntN(handicapSteps + 1), nodes[random.IntN(4)]: random.IntN(2)}
+		comeToRest(t, table, random, func() [mesh.Shards]string { return table.Spread(0, nodes, handicaps) })
+		var times []int
+		for _, node := range nodes {
+			work := 0
+			for shard := range table.Hosted(0, node).Each() {
+				work += table.work(shard)
+			}
+			times = append(times, work*(handicapSteps+handicaps[node]))
+		}
+		if 4*slices.Max(times) > 5*slices.Min(times) {
+			t.Fatalf("step %d: with handicaps of %v, the nodes take %v", step, handicaps, times)
+		}
 	}
 }

@@ -192,6 +192,9 @@ func (r *Reconciler[R]) Ready() bool { return r.ready.Load() }
 // Drain makes this node unwilling to host, or willing again, and reports whether that is a change.
 func (r *Reconciler[R]) Drain(drain bool) bool { return r.draining.Swap(drain) != drain }
 
+// SetLate says whether this node's edits wait for a core, or for their shards' steps. It is for the goroutine that calls Step.
+func (r *Reconciler[R]) SetLate(is bool) { r.planner.isLate = is }
+
 // Force is an operator's word that this site's missing nodes are gone for good, so their shards move without waiting.
 func (r *Reconciler[R]) Force() { r.forcedUntil.Store(int64(r.env.Now().Add(forceFor))) }
 
@@ -309,6 +312,7 @@ func (r *Reconciler[R]) currentCondition(shard mesh.Shard) *replica.Condition {
 // announce tells the others what this node is doing about moves. A replica that has left has been stopped by now.
 func (r *Reconciler[R]) announce() {
 	a := directory.Announcement{Leaving: r.planner.mover.Leaving, Watching: r.copies, Draining: r.draining.Load(), Failing: r.Failing()}
+	a.Late, a.Handicap = r.planner.isLate, r.planner.strain.Handicap
 	if !r.Ready() {
 		a.Watching = placement.All
 	}
