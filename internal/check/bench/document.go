@@ -35,9 +35,9 @@ type document struct {
 	index           int
 	name, post      string
 	agents, editors [3][]*writer
-	mirrors         [3]*mirror // nil where it is not followed
-	unwatched       *mirror    // in their place: it follows nothing, and has one view
-	owners          [3]*sender // nil where any node will do
+	mirrors         [3]*mirror                // nil where it is not followed
+	unwatched       *mirror                   // in their place: it follows nothing, and has one view
+	owners          [3]atomic.Pointer[sender] // nil where any node will do
 	nextSender      atomic.Uint32
 }
 
@@ -64,7 +64,7 @@ func (d *document) source(s *site, now time.Duration) *mirror {
 
 // sender returns the document's owner at a site, or else takes turns among the nodes that have not just failed.
 func (d *document) sender(s *site) *sender {
-	l := d.owners[s.index]
+	l := d.owners[s.index].Load()
 	for tries := 0; tries < len(s.senders) && (l == nil || l.failedLately()); tries++ {
 		l = s.senders[int(d.nextSender.Add(1))%len(s.senders)]
 	}
@@ -216,7 +216,7 @@ func (r *run) attach(ctx context.Context, doc *document) error {
 			return err
 		}
 		if !r.AnyNode {
-			doc.owners[m.site.index] = r.ownerOf(ctx, doc, m.site)
+			doc.owners[m.site.index].Store(r.ownerOf(ctx, doc, m.site))
 		}
 		c, err := r.clientOf(doc.sender(m.site))
 		if err != nil {
@@ -259,10 +259,23 @@ func (r *run) ownerOf(ctx context.Context, doc *document, s *site) *sender {
 	if len(s.senders) == 1 || r.getJSON(ctx, doc.sender(s).url+"/v1/docs/"+doc.name+"/owner", &owner) != nil {
 		return nil
 	}
-	if i := slices.IndexFunc(s.senders, func(l *sender) bool { return l.url == owner.URL }); i >= 0 {
+	return s.senderAt(owner.URL)
+}
+
+func (s *site) senderAt(url string) *sender {
+	if i := slices.IndexFunc(s.senders, func(l *sender) bool { return l.url == url }); i >= 0 {
 		return s.senders[i]
 	}
 	return nil
+}
+
+// followOwner has a document's edits follow its shard to another node, as those of our clients do. Its watchers stay.
+func (r *run) followOwner(doc *document, url string) {
+	for _, s := range r.sites {
+		if l := s.senderAt(url); l != nil && doc.owners[s.index].Load() != nil {
+			doc.owners[s.index].Store(l)
+		}
+	}
 }
 
 // atOnce is how many documents are written or checked at a time. Each keeps its connection for the next, which spares a handshake between sites.
