@@ -35,16 +35,23 @@ func (w Writer) Contract(size int) string {
 	return text.String()
 }
 
-func (w Writer) clause(text string) string {
-	for utf8.RuneCountInString(text) < ClauseLength {
-		text += " " + w.Sentence()
+func (w Writer) clause(heading string) string {
+	text := append(make([]byte, 0, 2*ClauseLength), heading...)
+	length := utf8.RuneCount(text)
+	for length < ClauseLength {
+		sentence := w.Sentence()
+		text, length = append(append(text, ' '), sentence...), length+1+utf8.RuneCountInString(sentence)
 	}
-	return string([]rune(text)[:ClauseLength-2]) + ".\n"
+	for ; length > ClauseLength-2; length-- {
+		_, size := utf8.DecodeLastRune(text)
+		text = text[:len(text)-size]
+	}
+	return string(append(text, ".\n"...))
 }
 
 // Sentence returns one obligation, with its full stop.
 func (w Writer) Sentence() string {
-	words := []string{"The", w.pick(parties), w.pick(modals), w.pick(verbs)}
+	words := append(make([]string, 0, 10), "The", w.pick(parties), w.pick(modals), w.pick(verbs))
 	if w.IntN(2) == 0 {
 		words = append(words, w.pick([]string{"and", "or"}), w.pick(verbs))
 	}
