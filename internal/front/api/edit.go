@@ -84,7 +84,7 @@ func (s *server) edit(c *call) error {
 	ack, err := docs.EditOp.Do(&c.req, edit)
 	if err != nil {
 		if problem.Has(err, problem.Overloaded) {
-			s.shed.hold(1)
+			s.shed.hold(&c.req, 1)
 		}
 		return err
 	}

@@ -108,7 +108,7 @@ func (s *server) editBatch(c *call) error {
 	}
 	s.recordRefusal(c, failures...)
 	if results.overloaded == len(items) { // An acknowledgement is never held back.
-		s.shed.hold((results.overloaded + shedPerRequest - 1) / shedPerRequest)
+		s.shed.hold(&c.req, (results.overloaded+shedPerRequest-1)/shedPerRequest)
 	}
 	c.w.Header()["Content-Type"] = jsonType
 	c.w.Write(results.finish())

@@ -4,6 +4,8 @@ import (
 	"runtime"
 	"sync"
 	"time"
+
+	"quillmesh.dev/quillmesh/internal/ops/dispatch"
 )
 
 // Every watcher needs a paste at the same moment, and 50 copies of 16 MiB would take all of a
@@ -48,12 +50,13 @@ func newShedding(isStarved func() bool) *shedding {
 }
 
 // hold delays an answer that costs about as much as so many refused requests.
-func (s *shedding) hold(requests int) {
+// The time that it has taken already counts, or one that had queued would be held beyond its client's patience.
+func (s *shedding) hold(r *dispatch.Request, requests int) {
+	p := s.usual
 	if s.isStarved() {
-		s.starved.waitFor(requests)
-	} else {
-		s.usual.waitFor(requests)
+		p = s.starved
 	}
+	p.waitFor(requests, r.FirstDue().Add(-dispatch.AnswerWithin))
 }
 
 // pacer hands out moments that are so far apart, unless the wait would be too long.
@@ -74,16 +77,16 @@ func (p *pacer) take(now time.Time) time.Duration {
 	return wait
 }
 
-func (p *pacer) wait() { p.waitFor(1) }
+func (p *pacer) wait() { p.waitFor(1, time.Now()) }
 
-// waitFor takes several moments, and waits for the last of them.
-func (p *pacer) waitFor(moments int) {
+// waitFor takes several moments, and waits for the last of them. The longest wait counts from began.
+func (p *pacer) waitFor(moments int, began time.Time) {
 	var wait time.Duration
 	now := time.Now()
 	for range moments {
 		wait = p.take(now)
 	}
-	if wait > time.Millisecond { // A shorter sleep would be that long anyway.
+	if wait = min(wait, p.most-now.Sub(began)); wait > time.Millisecond { // A shorter sleep would be that long anyway.
 		time.Sleep(wait)
 	}
 }

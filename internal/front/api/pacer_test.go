@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/node/feed"
+	"quillmesh.dev/quillmesh/internal/ops/dispatch"
 )
 
 func TestAnIdlePacerAllowsNoBurst(t *testing.T) {
@@ -54,14 +55,17 @@ func TestAStarvedNodeRefusesACrowdNoOftenerThanItAsksThemToRetry(t *testing.T) {
 		var refusals atomic.Int64
 		var crowd sync.WaitGroup
 		began := time.Now()
-		if s.hold(1); time.Since(began) > 0 {
+		if s.hold(new(dispatch.Request), 1); time.Since(began) > 0 {
 			t.Error("a single refusal is held")
 		}
-		for range clients {
+		for i := range clients {
+			queued := time.Duration(i%10) * 100 * time.Millisecond
 			crowd.Go(func() {
 				for time.Since(began) < lasts {
-					asked := time.Now()
-					if s.hold(1); time.Since(asked) > time.Second {
+					asked, request := time.Now(), new(dispatch.Request)
+					request.FirstDue()
+					time.Sleep(queued)
+					if s.hold(request, 1); time.Since(asked) > time.Second {
 						t.Errorf("a refusal is held for %v", time.Since(asked))
 					}
 					refusals.Add(1)
