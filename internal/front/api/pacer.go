@@ -4,6 +4,8 @@ import (
 	"runtime"
 	"sync"
 	"time"
+
+	"quillmesh.dev/quillmesh/internal/ops/dispatch"
 )
 
 // Every watcher needs a paste at the same moment, and 50 copies of 16 MiB would take all of a
@@ -22,10 +24,39 @@ const (
 	shedWithin   = 500 * time.Millisecond
 )
 
+// A starved node has no core to spare, and every refusal takes its time from the edits. So it makes few at once, and holds the rest
+// for as long as they tell clients to wait. A client that sends again at once then costs no more than one that does as it is told.
+const (
+	starvedShedEachCore = 100
+	starvedShedWithin   = time.Second
+)
+
 func newHugePacer() *pacer { return &pacer{every: hugePieceEvery, most: time.Hour} }
 
-func newShedPacer() *pacer {
-	return &pacer{every: time.Second / time.Duration(shedEachCore*min(runtime.GOMAXPROCS(0), shedCores)), most: shedWithin}
+func newShedPacer() *pacer { return pacerForCores(shedEachCore, shedWithin) }
+
+func pacerForCores(eachCore int, most time.Duration) *pacer {
+	return &pacer{every: time.Second / time.Duration(eachCore*min(runtime.GOMAXPROCS(0), shedCores)), most: most}
+}
+
+// shedding delays the refusals of an overloaded node.
+type shedding struct {
+	isStarved      func() bool
+	usual, starved *pacer
+}
+
+func newShedding(isStarved func() bool) *shedding {
+	return &shedding{isStarved, newShedPacer(), pacerForCores(starvedShedEachCore, starvedShedWithin)}
+}
+
+// hold delays an answer that costs about as much as so many refused requests.
+// The time that it has taken already counts, or one that had queued would be held beyond its client's patience.
+func (s *shedding) hold(r *dispatch.Request, requests int) {
+	p := s.usual
+	if s.isStarved() {
+		p = s.starved
+	}
+	p.waitFor(requests, r.FirstDue().Add(-dispatch.AnswerWithin))
 }
 
 // pacer hands out moments that are so far apart, unless the wait would be too long.
@@ -46,16 +77,16 @@ func (p *pacer) take(now time.Time) time.Duration {
 	return wait
 }
 
-func (p *pacer) wait() { p.waitFor(1) }
+func (p *pacer) wait() { p.waitFor(1, time.Now()) }
 
-// waitFor takes several moments, and waits for the last of them.
-func (p *pacer) waitFor(moments int) {
+// waitFor takes several moments, and waits for the last of them. The longest wait counts from began.
+func (p *pacer) waitFor(moments int, began time.Time) {
 	var wait time.Duration
 	now := time.Now()
 	for range moments {
 		wait = p.take(now)
 	}
-	if wait > time.Millisecond { // A shorter sleep would be that long anyway.
+	if wait = min(wait, p.most-now.Sub(began)); wait > time.Millisecond { // A shorter sleep would be that long anyway.
 		time.Sleep(wait)
 	}
 }
