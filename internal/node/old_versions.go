@@ -20,6 +20,8 @@ var (
 
 var errDecodingsQueued = problem.New(problem.Overloaded, "too many reads of old versions are queued here: try again shortly, at any site")
 
+var errOldVersionsUnreadable = problem.New(problem.Behind, "this site cannot read the document's old versions from its disk just now: try again shortly, at any site")
+
 // readDecoded asks for a Reading, and has its old versions decoded if it needs any.
 // While there is no room for them it keeps no Reading, since that would keep in memory a text which has been put out of it.
 func readDecoded(ctx context.Context, room *memory.Pool, ask func(context.Context) (loop.Answer, error)) (loop.Answer, error) {
@@ -70,6 +72,9 @@ func awaitDecoding(ctx context.Context, d *text.Decoding) error {
 	})
 	select {
 	case <-d.Done():
+		if d.IsUnreadable() {
+			return errOldVersionsUnreadable
+		}
 		return nil
 	case <-ctx.Done():
 		return errDecodingsQueued

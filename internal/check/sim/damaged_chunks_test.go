@@ -15,7 +15,8 @@ import (
 )
 
 func TestATextIsPutTogetherFromThreeDamagedCopies(t *testing.T) {
-	for seed := range uint64(14) {
+	for n := range uint64(20) {
+		seed := n + n/14*shelvingSeeds
 		setup := drawSetup(seed%2*payloadSeeds + seed)
 		setup.AllShards, setup.Docs = false, setup.Docs[:1]
 		setup.Tuning.CheckpointBytes, setup.Tuning.IdleAfter = 500, 2*time.Second

@@ -13,6 +13,8 @@ import (
 
 // oracle judges answers as they come. It knows no merge rule.
 type oracle struct {
+	coldReads int // of versions that a text had let go from memory
+
 	docs      map[string]*history
 	byRune    map[rune]*edit
 	deleted   map[rune]bool     // some edit deletes it
@@ -281,6 +283,9 @@ func (w *World) read(h *hosted, request *replica.Read, sent time.Duration, answe
 	w.Reads++
 	view := answer.Reading
 	r := &reading{version: answer.Version, at: view.At, text: []rune(view.Text.Text(view.At, 0, view.Text.Len(view.At)))}
+	if view.Text.Decoding() != nil {
+		w.coldReads++
+	}
 	if view.Text.Watermark() != (mesh.Vector{}) {
 		w.Purged++
 	}

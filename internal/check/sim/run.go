@@ -152,6 +152,9 @@ func drawSetup(seed uint64) Setup {
 	// These come last, so that a seed keeps the settings that it had before they were drawn.
 	setup.Tuning.InlineTime, setup.Tuning.ChunkBytes = pick(w, 0, 20*time.Microsecond, t.InlineTime), pick(w, 100, t.ChunkBytes)
 	setup.QuickJobs = pick(w, time.Millisecond, 100*time.Millisecond)
+	if shelves(seed) {
+		w.drawShelving(&setup)
+	}
 	return setup
 }
 

@@ -1,21 +1,25 @@
 package chunk
 
 import (
+	"cmp"
 	"io"
 
 	"quillmesh.dev/quillmesh/internal/kv"
 )
 
-// Writer cuts an image into chunks, and commits each as it fills, so that an image of any size takes little memory.
+// Writer cuts an image into chunks, and commits them as they fill, so that an image of any size takes little memory.
 type Writer struct {
 	store  Store
 	doc    string
 	size   int
 	buffer []byte
 	refs   []Ref
+
+	batch      kv.Batch // of short chunks, which are not worth a commit each
+	batchBytes int
 }
 
-// NewWriter starts an image of a document, in chunks of the given size.
+// NewWriter starts an image of a document, in chunks of up to the given size.
 func (s Store) NewWriter(doc string, size int) *Writer {
 	return &Writer{store: s, doc: doc, size: size}
 }
@@ -26,27 +30,65 @@ func (w *Writer) Write(data []byte) (written int, err error) {
 		w.buffer = append(w.buffer, data[written:written+n]...)
 		written += n
 		if len(w.buffer) == w.size {
-			err = w.flush()
+			err = w.cut()
 		}
 	}
 	return written, err
 }
 
-func (w *Writer) flush() error {
-	if len(w.buffer) == 0 {
-		return nil
+// Put adds a chunk of its own to the image. Data must not be changed afterwards.
+func (w *Writer) Put(data []byte) (Ref, error) {
+	if err := w.cut(); err != nil {
+		return Ref{}, err
 	}
-	ref := RefOf(Image, w.buffer)
-	var batch kv.Batch
-	w.store.Put(&batch, ID{w.doc, ref}, w.buffer)
-	err := w.store.Disk.Commit(batch)
-	w.refs, w.buffer = append(w.refs, ref), w.buffer[:0]
+	err := w.add(data)
+	return w.refs[len(w.refs)-1], err
+}
+
+// Keep adds a chunk that the disk has already. It gives ErrMissing if that is not so.
+func (w *Writer) Keep(ref Ref) error {
+	if has, err := w.store.Has(ID{w.doc, ref}); !has {
+		return cmp.Or(err, ErrMissing)
+	}
+	err := w.cut()
+	w.refs = append(w.refs, ref)
 	return err
 }
 
-// Finish commits the last chunk, and returns them all.
+// cut ends a chunk with what has been written.
+func (w *Writer) cut() error {
+	if len(w.buffer) == 0 {
+		return nil
+	}
+	err := w.add(w.buffer)
+	if w.buffer = w.buffer[:0]; w.batchBytes > 0 {
+		w.buffer = nil // The batch still has it.
+	}
+	return err
+}
+
+func (w *Writer) add(data []byte) error {
+	ref := RefOf(Image, data)
+	w.store.Put(&w.batch, ID{w.doc, ref}, data)
+	w.refs, w.batchBytes = append(w.refs, ref), w.batchBytes+len(data)
+	if w.batchBytes < w.size {
+		return nil
+	}
+	return w.commit()
+}
+
+func (w *Writer) commit() error {
+	batch := w.batch
+	w.batch, w.batchBytes = nil, 0
+	return w.store.Disk.Commit(batch)
+}
+
+// Finish commits the last chunks, and returns them all.
 func (w *Writer) Finish() ([]Ref, error) {
-	err := w.flush()
+	err := w.cut()
+	if err == nil && w.batchBytes > 0 {
+		err = w.commit()
+	}
 	return w.refs, err
 }
 

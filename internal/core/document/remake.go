@@ -86,6 +86,9 @@ func (s *Set) remakeIfDue(d *Document) {
 			if err == nil && slices.Equal(d.manifest.Image, past.manifest.Image) {
 				d.manifest = Manifest{target, refs, beyond(target, d.manifest.Tail), d.manifest.Replay}
 				d.failure, s.saveWanted = nil, true
+				if d.text != nil && d.text.HasColdHistory() {
+					s.unload(d) // That lies in the image which has been replaced.
+				}
 			}
 			s.markDirty(d)
 			s.wake(d)
@@ -102,7 +105,7 @@ func (s *Set) remakeImage(past *Past, from remakeFrom, target mesh.Vector) ([]ch
 	if err != nil {
 		return nil, err
 	}
-	return s.writeImage(t.Freeze(), s.tables.Chunks().NewWriter(past.Name, s.tuning.ChunkBytes))
+	return s.writeImage(past.Name, t.Freeze())
 }
 
 // remake returns what an image of a version should hold, conflicts included. It uses the manifest's own only for a later one.

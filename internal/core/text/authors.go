@@ -9,34 +9,20 @@ import (
 type authorID uint32
 
 // authors counts each author's stored text, so that a name goes with its last character.
-//
-// Only recent authors can be found by name. One who returns after very many others gets a
-// second ID, which costs a little room. An index of every name would be half of their memory.
 type authors struct {
-	recent, earlier map[Author]authorID
-	chars           []int // by authorID - 1
-	free            []authorID
-	total           int // of chars
-	nameBytes       int
-}
-
-// index makes an author easy to find, for at least the next limit calls.
-func (a *authors) index(author Author, id authorID, limit int) {
-	if a.recent == nil || len(a.recent) >= limit {
-		a.recent, a.earlier = map[Author]authorID{}, a.recent
-	}
-	a.recent[author] = id
+	index     authorIndex
+	chars     []int // by authorID - 1
+	free      []authorID
+	total     int // of chars
+	nameBytes int
 }
 
 func (d *Doc) intern(a Author) authorID {
-	if id, ok := d.authors.recent[a]; ok {
-		return id
-	}
-	id, ok := d.authors.earlier[a]
-	if !ok {
+	id := d.findAuthor(a)
+	if id == 0 {
 		id = d.addAuthor(a)
+		d.authors.index.add(a, id)
 	}
-	d.authors.index(d.names.get(uint32(id)), id, d.limits.recentAuthors)
 	return id
 }
 
@@ -64,12 +50,7 @@ func (d *Doc) countChars(id authorID, chars int) {
 		return
 	}
 	author := d.names.get(uint32(id))
-	if a.recent[author] == id {
-		delete(a.recent, author)
-	}
-	if a.earlier[author] == id {
-		delete(a.earlier, author)
-	}
+	a.index.remove(author, id)
 	a.nameBytes -= len(author.Name)
 	a.free = append(a.free, id)
 	d.names.set(uint32(id), Author{}, &d.generations)
@@ -88,13 +69,11 @@ func (d *Doc) restoreAuthors(chars []int) {
 		author := d.names.get(uint32(id))
 		a.total += n
 		a.nameBytes += len(author.Name)
-		if len(a.recent) < d.limits.recentAuthors {
-			a.index(author, id, d.limits.recentAuthors)
-		}
+		a.index.add(author, id)
 	}
 }
 
-// Authors yields those who have stored text, deleted or not. One may come twice.
+// Authors yields those who have stored text, deleted or not. One may come twice, if an earlier release wrote the image.
 func (f *Frozen) Authors() iter.Seq[Author] {
 	return func(yield func(Author) bool) {
 		for id := range uint32(f.names.count) {

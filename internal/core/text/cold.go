@@ -9,7 +9,6 @@ import (
 	"weak"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
-	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 // coldHistory keeps a document's old versions in compact form, until one of them is needed.
@@ -21,7 +20,9 @@ import (
 //
 // A Doc that needs an older version decodes the snapshot, replays the log and takes the result's place.
 // A Frozen does the same apart from its Doc, and readers share that work. Snapshots are made while a Frozen is being encoded, which
-// is off the editing goroutine already, and Tidy picks them up.
+// is off the editing goroutine already, and Tidy picks them up. From then on the snapshot and the log may be only on the disk (shelf.go).
+//
+// A document that is mostly history gets one by itself, and lets go of versions as it counts edits. Any other does at its owner's word: see KeepInMemoryFrom.
 type coldHistory struct {
 	watermark mesh.Vector // the document's true watermark
 	snapshot  snapshot
@@ -37,18 +38,19 @@ type coldHistory struct {
 	usedOld  bool // one has been used since the last call
 	holdsOld bool // one was used before that, and has not been released
 
-	next     *atomic.Pointer[nextSnapshot]
+	next     *atomic.Pointer[rewritten]
 	decoding weak.Pointer[Decoding] // the latest that was begun for a reader
 }
 
 // A Decoding brings the old versions back for readers, apart from the Doc. It lasts while one of them has it.
 // A read does it if nobody has, however long that takes. So a reader with a deadline has it done beforehand.
 type Decoding struct {
-	version  mesh.Vector // the newest that it has
-	weight   int
-	restored func() *Frozen
-	begun    atomic.Bool
-	done     chan struct{}
+	version    mesh.Vector // the newest that it has
+	weight     int
+	restored   func() *Frozen
+	begun      atomic.Bool
+	done       chan struct{}
+	unreadable atomic.Bool
 
 	mu       sync.Mutex
 	admitted bool
@@ -56,9 +58,16 @@ type Decoding struct {
 
 func newDecoding(f *Frozen) *Decoding {
 	a, restored := f.coldHistory, f.restored
-	s := &Decoding{version: f.version, weight: f.weight + a.weight() + a.snapshot.weight + a.log.weight, done: make(chan struct{})}
+	s := &Decoding{version: f.version, weight: f.weight + a.weight() + a.wholeWeight(), done: make(chan struct{})}
 	s.restored = sync.OnceValue(func() *Frozen {
 		defer close(s.done)
+		defer func() {
+			if p := recover(); p != nil {
+				err, _ := p.(error)
+				s.unreadable.Store(errors.Is(err, ErrUnreadable))
+				panic(p)
+			}
+		}()
 		return restored()
 	})
 	return s
@@ -83,6 +92,9 @@ func (s *Decoding) Run() {
 // Done is closed when reads no longer wait for it.
 func (s *Decoding) Done() <-chan struct{} { return s.done }
 
+// IsUnreadable reports whether it has failed because the disk did not give the cold history. A later one may succeed.
+func (s *Decoding) IsUnreadable() bool { return s.unreadable.Load() }
+
 func (s *Decoding) isDone() bool {
 	select {
 	case <-s.done:
@@ -102,7 +114,7 @@ func (d *Doc) FreezeBetween(since, at mesh.Vector) *Frozen {
 		return d.FreezeFor(at)
 	}
 	shared := d.coldHistory.decoding.Value()
-	serves := shared != nil && shared.version.Includes(since.Join(at))
+	serves := shared != nil && shared.version.Includes(since.Join(at)) && !shared.IsUnreadable()
 	if shared != nil && !serves && !shared.isDone() {
 		return nil
 	}
@@ -117,15 +129,15 @@ func (d *Doc) FreezeBetween(since, at mesh.Vector) *Frozen {
 
 // snapshot is a document with all its usable versions.
 type snapshot struct {
-	image              []byte // nil until the first is made
+	image              blob // nil until the first is made
 	version, watermark mesh.Vector
 	weight             int // when it is decoded
 }
 
-// nextSnapshot replaces a cold history's snapshot, and the start of its log.
-type nextSnapshot struct {
-	snapshot
-	covers editLog
+// rewritten is what an image has of a cold history. It replaces the snapshot, and the start of the log.
+type rewritten struct {
+	snapshot    snapshot
+	log, covers editLog
 }
 
 // coldLimits say which documents get a cold history.
@@ -193,7 +205,7 @@ var ErrWrongHistory = errors.New("text: the cold history is wrong")
 
 // restore returns the document, at the given newest version, with every usable version in memory.
 func (a *coldHistory) restore(version mesh.Vector, limits *limits, stopped func() error) *Doc {
-	d, err := decode(bytes.NewReader(a.snapshot.image), limits)
+	d, err := decode(bytes.NewReader(a.snapshot.image.bytes()), limits)
 	if err == nil && limits.ignoresConflicts {
 		d.IgnoreConflicts()
 	}
@@ -211,40 +223,95 @@ func (a *coldHistory) restore(version mesh.Vector, limits *limits, stopped func(
 // logColdEdit logs an edit that is about to be applied. If that would make
 // the cold history too slow to restore, the document does without one for now.
 func (d *Doc) logColdEdit(e *Edit) {
-	a, limits := d.coldHistory, &d.limits.coldHistory
-	if a == nil {
-		return
-	}
-	logWeight := a.log.weight + estimateWeight(e)
-	if logWeight > limits.maxLogWeight || a.snapshot.weight+logWeight > limits.maxWeight {
+	switch {
+	case d.coldHistory == nil:
+	case d.OutgrowsColdHistory(estimateWeight(e)):
 		d.restoreVersions()
 		d.coldHistory = nil
+	default:
+		d.coldHistory.log.append(e, d.version)
+	}
+}
+
+// OutgrowsColdHistory reports whether edits of some weight would make the document decode its old versions, whatever their bases.
+func (d *Doc) OutgrowsColdHistory(weight int) bool {
+	a, limits := d.coldHistory, &d.limits.coldHistory
+	return a != nil && (a.log.weight+weight > limits.maxLogWeight || a.wholeWeight()+weight > limits.maxWeight)
+}
+
+// KeepInMemoryFrom says that the versions which lack any of v are unlikely to be used. They stay usable.
+// Tidy lets them go from memory once an image has them: see AwaitsImage.
+func (d *Doc) KeepInMemoryFrom(v mesh.Vector) {
+	if v = v.Meet(d.version); d.watermark.Includes(v) {
 		return
 	}
-	a.log.append(e, d.version)
+	if d.coldHistory == nil {
+		d.startColdHistory(d.watermark)
+	}
+	if a := d.coldHistory; a != nil {
+		a.periodStart, a.previousStart, a.used, a.needed = a.periodStart.Join(v), a.previousStart.Join(v), a.used.Join(v), a.needed.Join(v)
+	}
+}
+
+// HasColdHistory reports whether old versions are being kept in compact form, though they may be in memory too.
+func (d *Doc) HasColdHistory() bool { return d.coldHistory != nil }
+
+// ColdWeight is about how much more the document would weigh with every usable version in memory.
+func (d *Doc) ColdWeight() int {
+	if d.coldHistory == nil {
+		return 0
+	}
+	return max(0, d.coldHistory.wholeWeight()-d.Weight())
+}
+
+// AwaitsImage reports whether WriteToShelf would free a good part of the document's memory, or is needed to keep its cold history quick to restore.
+func (d *Doc) AwaitsImage() bool {
+	a := d.coldHistory
+	switch {
+	case a == nil || a.next.Load() != nil:
+		return false
+	case a.snapshot.image == nil:
+		return a.isOfUse()
+	}
+	return a.snapshot.image.heldBytes()+a.log.packed.heldBytes()+len(a.log.data) > d.weight.total()/4 || a.hasLongLog(d.limits)
+}
+
+// ImageWeight is about the memory that it takes to write an image now. A new snapshot is made from a copy with every usable version.
+func (d *Doc) ImageWeight() int {
+	if a := d.coldHistory; a != nil && d.watermark != a.watermark && a.needsSnapshot(d.version, d.limits) {
+		return a.wholeWeight()
+	}
+	return 0
 }
 
 // maintainColdHistory starts or ends the cold history, and lets the versions that it holds go from memory if they are not in use.
 func (d *Doc) maintainColdHistory() {
-	if d.coldHistory == nil {
-		d.startColdHistory()
+	a, isMostlyHistory := d.coldHistory, d.isMostlyHistory()
+	if a == nil {
+		if isMostlyHistory {
+			d.startColdHistory(d.version)
+		}
 		return
 	}
-	a := d.coldHistory
-	if d.watermark == a.watermark && !d.isMostlyHistory() {
+	if d.watermark == a.watermark && !isMostlyHistory && a.watermark.Includes(a.previousStart) {
 		d.coldHistory = nil
 		return
 	}
-	if next := a.next.Load(); next != nil {
-		a.snapshot, a.log, a.next = next.snapshot, a.log.after(next.covers), new(atomic.Pointer[nextSnapshot])
-	}
+	a.adoptLastImage()
 	period := max(d.limits.coldHistory.minWindow/2, (d.version.Sum()-a.watermark.Sum())/16)
-	if d.version.Sum()-a.periodStart.Sum() >= period {
+	if isMostlyHistory && d.version.Sum()-a.periodStart.Sum() >= period {
 		a.previousStart, a.needed = a.periodStart, a.used
 		a.periodStart, a.used = d.version, d.version
 	}
-	if a.snapshot.image != nil && d.isMostlyHistory() {
+	if a.snapshot.image != nil {
 		d.raiseWatermark(a.needed)
+	}
+}
+
+// adoptLastImage must come before the next image is begun, or that would not know which chunks the document goes on to use.
+func (a *coldHistory) adoptLastImage() {
+	if next := a.next.Load(); next != nil {
+		a.snapshot, a.log, a.next = next.snapshot, a.log.replacing(next.covers, next.log), new(atomic.Pointer[rewritten])
 	}
 }
 
@@ -253,18 +320,26 @@ func (d *Doc) isMostlyHistory() bool {
 	return window >= limits.minWindow && uint64(d.history.newestSum) <= window*uint64(limits.charsPerEdit)
 }
 
-func (d *Doc) startColdHistory() {
+func (d *Doc) startColdHistory(periodStart mesh.Vector) {
 	limits := &d.limits.coldHistory
-	if !d.isMostlyHistory() || d.weight.total()+limits.maxLogWeight > limits.maxWeight {
+	if d.weight.total()+limits.maxLogWeight > limits.maxWeight {
 		return
 	}
 	d.coldHistory = &coldHistory{
 		watermark:   d.watermark,
 		snapshot:    snapshot{weight: d.weight.total()},
-		periodStart: d.version, previousStart: d.version, used: d.version, needed: d.watermark,
-		next: new(atomic.Pointer[nextSnapshot]),
+		periodStart: periodStart, previousStart: periodStart, used: periodStart, needed: d.watermark,
+		next: new(atomic.Pointer[rewritten]),
 	}
 }
+
+// isOfUse is false until some version may go from memory. A snapshot would only add to the weight.
+func (a *coldHistory) isOfUse() bool {
+	return a.snapshot.image != nil || !a.watermark.Includes(a.needed)
+}
+
+// wholeWeight is about that of the document with every usable version in memory.
+func (a *coldHistory) wholeWeight() int { return a.snapshot.weight + a.log.weight }
 
 // raiseWatermark lets the versions that lack any of h go from memory.
 func (d *Doc) raiseWatermark(h mesh.Vector) {
@@ -282,9 +357,9 @@ func (a *coldHistory) weight() int {
 	if a == nil {
 		return 0
 	}
-	n := capacity(a.snapshot.image) + capacity(a.log.data)
-	if next := a.next.Load(); next != nil {
-		n += capacity(next.image)
+	n := a.snapshot.image.weight() + a.log.packed.weight() + capacity(a.log.data)
+	if next := a.next.Load(); next != nil && next.snapshot.version != a.snapshot.version {
+		n += next.snapshot.image.weight()
 	}
 	return n
 }
@@ -309,19 +384,19 @@ func (f *Frozen) restore() *Frozen {
 
 // forEncoding returns the same document with an up-to-date snapshot, and only
 // recent versions outside it, so that decoding it takes little time and memory.
-func (f *Frozen) forEncoding() *Frozen {
+func (f *Frozen) forEncoding(w *columnWriter) *Frozen {
 	if f.coldHistory == nil {
 		return f
 	}
 	a, recent := *f.coldHistory, *f
-	if a.snapshot.image == nil && a.periodStart == a.previousStart {
-		recent.coldHistory = nil // No version can go before the first period ends, so a snapshot would only add to the weight.
+	if !a.isOfUse() {
+		recent.coldHistory = nil
 		return &recent
 	}
-	if f.needsSnapshot() {
+	if a.needsSnapshot(f.version, f.limits) {
 		a.snapshot, a.log = f.takeSnapshot(), editLog{}
-		a.next.Store(&nextSnapshot{a.snapshot, f.coldHistory.log})
 	}
+	a.log = a.log.pack(w)
 	if !f.watermark.Includes(a.previousStart) {
 		watermark := f.watermark.Join(a.previousStart)
 		a.pinKinds |= f.pinKinds
@@ -332,23 +407,23 @@ func (f *Frozen) forEncoding() *Frozen {
 }
 
 // needsSnapshot bounds the log, and how long deleted text outlives the watermark in the snapshot.
-func (f *Frozen) needsSnapshot() bool {
-	a := f.coldHistory
-	if a.snapshot.image == nil || a.log.weight > f.limits.coldHistory.maxLogWeight/2 {
-		return true
-	}
-	share := (f.version.Sum() - a.watermark.Sum()) / 8
-	logged := f.version.Sum() - a.snapshot.version.Sum()
+func (a *coldHistory) needsSnapshot(version mesh.Vector, limits *limits) bool {
 	expired := a.watermark.Sum() - a.snapshot.watermark.Sum()
-	return logged > share || expired > share
+	return a.snapshot.image == nil || a.hasLongLog(limits) || expired > (version.Sum()-a.watermark.Sum())/8
+}
+
+func (a *coldHistory) hasLongLog(limits *limits) bool {
+	return a.log.weight > limits.coldHistory.maxLogWeight/2 || a.log.size() > maxPacked
 }
 
 func (f *Frozen) takeSnapshot() snapshot {
+	f.coldHistory.snapshot.image.hold()
+	f.coldHistory.log.packed.hold()
 	whole := *f.holding(f.coldHistory.watermark)
 	whole.coldHistory = nil
 	var image bytes.Buffer
 	whole.WriteTo(&image) // which cannot fail
-	return snapshot{bytes.Clone(image.Bytes()), whole.version, whole.watermark, whole.weight}
+	return snapshot{blobOf(bytes.Clone(image.Bytes())), whole.version, whole.watermark, whole.weight}
 }
 
 // purgedTo returns a copy of f, without its cold history, that has a later watermark and has been swept.
@@ -368,36 +443,4 @@ func (f *Frozen) purgedTo(watermark mesh.Vector) *Frozen {
 	for d.sweepStep() {
 	}
 	return d.Freeze()
-}
-
-// encode writes all of the cold history but its snapshot's image.
-func (a *coldHistory) encode(out *columnWriter) []byte {
-	w := &out.columns[0]
-	for _, v := range []mesh.Vector{a.watermark, a.periodStart, a.snapshot.version, a.snapshot.watermark} {
-		w.Vector(v)
-	}
-	w.Count(a.snapshot.weight)
-	w.Count(a.log.weight)
-	w.Uint(uint64(a.pinKinds))
-	out.columns[2] = append(out.columns[2], a.log.data...)
-	return out.pack(0, coldColumns)
-}
-
-const coldColumns = 3 // The second is empty, and ignored in images before format 3.
-
-// decodeColdHistory reads the rest of a cold history, and keeps the snapshot's image as it is.
-func (d *Doc) decodeColdHistory(image []byte, p part, imageFormat byte) error {
-	r := p[0]
-	a := &coldHistory{watermark: r.Vector(), periodStart: r.Vector(), next: new(atomic.Pointer[nextSnapshot])}
-	a.snapshot = snapshot{image, r.Vector(), r.Vector(), int(r.Below(1 << 31))}
-	a.log = editLog{bytes.Clone(p[2].Rest()), int(r.Below(1 << 31))}
-	if imageFormat > 2 {
-		a.pinKinds = PinKinds(r.Below(1 << 32))
-	}
-	a.previousStart, a.used, a.needed = d.watermark, d.watermark, d.watermark
-	if !d.watermark.Includes(a.watermark) || !d.version.Includes(a.periodStart) {
-		return wire.ErrMalformed
-	}
-	d.coldHistory = a
-	return p[:1].end()
 }

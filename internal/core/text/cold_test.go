@@ -71,7 +71,7 @@ func TestDeletedTextLeavesTheColdHistory(t *testing.T) {
 		}
 	}
 	snapshotHasSecret := func() bool {
-		whole := must(Decode(must(Decode(checkpoint(d))).coldHistory.snapshot.image)).Freeze()
+		whole := must(Decode(must(Decode(checkpoint(d))).coldHistory.snapshot.image.bytes())).Freeze()
 		return slices.ContainsFunc(slices.Collect(whole.leaves()), func(l *leaf) bool { return bytes.Contains(l.data, []byte(secret)) })
 	}
 	write(d, Patch{Insert: secret})

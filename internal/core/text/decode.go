@@ -25,16 +25,19 @@ func Decode(b []byte) (*Doc, error) { return DecodeFrom(bytes.NewReader(b)) }
 
 // DecodeFrom is Decode for an image that is all of a stream. It holds only a few parts of the
 // image at a time. It may call Read from other goroutines, but never from two at once, or after it returns.
-func DecodeFrom(r io.Reader) (*Doc, error) {
-	d, err := decode(r, &defaultLimits)
+//
+// If it is given the chunks that the stream is made of, the document leaves its cold history in them.
+// They must then stay on the disk until WriteToShelf has written an image without them.
+func DecodeFrom(r io.Reader, chunks ...Chunk) (*Doc, error) {
+	d, err := decode(r, &defaultLimits, chunks...)
 	if err != nil {
 		return nil, fmt.Errorf("decode a document: %w", err)
 	}
 	return d, nil
 }
 
-func decode(in io.Reader, limits *limits) (*Doc, error) {
-	r := &imageReader{in: bufio.NewReaderSize(in, 512)}
+func decode(in io.Reader, limits *limits, chunks ...Chunk) (*Doc, error) {
+	r := &imageReader{in: bufio.NewReaderSize(in, 512), chunks: chunks}
 	imageFormat, err := r.ReadByte()
 	if err != nil {
 		return nil, err
@@ -95,9 +98,7 @@ func decodeHead(r *imageReader, limits *limits) (d *Doc, swept uint64, err error
 func (d *Doc) decodeMetadata(r *imageReader, imageFormat byte) error {
 	nameParts := uint64(1)
 	if imageFormat > 1 {
-		if image := r.bytes(nil); len(image) > 0 {
-			r.decodePart(coldColumns, func(p part) error { return d.decodeColdHistory(shrinkToFit(image), p, imageFormat) })
-		}
+		d.decodeColdHistory(r, imageFormat)
 		nameParts = r.uint()
 	}
 	for ; nameParts > 0 && r.err == nil; nameParts-- {

@@ -206,10 +206,10 @@ func TestNamesGoWithTheirText(t *testing.T) {
 	}
 }
 
-// A writer who comes back is found by name, though thousands of others have written. Those are not all indexed.
+// A writer who comes back is found by name, though thousands of others have written.
 func TestManyAuthorsSurviveEncoding(t *testing.T) {
 	d := New()
-	count := 3 * defaultLimits.recentAuthors
+	const count = 24_000
 	name := func(i int) string {
 		if i%100 == 0 {
 			return "regular"
@@ -219,9 +219,8 @@ func TestManyAuthorsSurviveEncoding(t *testing.T) {
 	for i := range count {
 		d.Apply(&Edit{Base: d.Version(), Author: Author{Name: name(i)}, Patches: []Patch{{At: i, Insert: "x"}}})
 	}
-	indexed := len(d.authors.recent) + len(d.authors.earlier)
-	if d.names.count != count-count/100+1 || indexed > 2*defaultLimits.recentAuthors {
-		t.Errorf("%d edits left %d names, %d of them indexed", count, d.names.count, indexed)
+	if d.names.count != count-count/100+1 {
+		t.Errorf("%d edits left %d names", count, d.names.count)
 	}
 	passages := must(Decode(d.Freeze().Encode())).Freeze().Passages(d.Version(), 0, count)
 	for i := range count {

@@ -10,9 +10,14 @@ import (
 // editLog is a run of edits, in the order in which one document applied them.
 // It is only appended to, so a copy of it stays valid.
 type editLog struct {
-	data   wire.Writer
-	weight int // about how much the edits add to a document's
+	packed        blob // the first edits, compressed
+	unpackedBytes int  // of those
+	data          wire.Writer
+	weight        int // about how much all the edits add to a document's
 }
+
+// size is its bytes when none are compressed.
+func (l *editLog) size() int { return l.unpackedBytes + len(l.data) }
 
 // append logs an edit that fits a document at the given version.
 func (l *editLog) append(e *Edit, version mesh.Vector) {
@@ -81,14 +86,19 @@ func readExtras(r *wire.Reader, e *Edit) {
 	}
 }
 
-// after returns the rest of l, given an earlier copy of it.
-func (l *editLog) after(start editLog) editLog {
-	return editLog{bytes.Clone(l.data[len(start.data):]), l.weight - start.weight}
+// replacing returns l with other bytes for its start, which is an earlier copy of it.
+func (l *editLog) replacing(start, with editLog) editLog {
+	with.data, with.weight = bytes.Clone(l.data[len(start.data):]), with.weight+l.weight-start.weight
+	return with
 }
 
 // replay applies the edits to a document that is at the version before the first.
 func (l *editLog) replay(d *Doc) error {
-	r := wire.NewReader(l.data)
+	data, err := l.unpack()
+	if err != nil {
+		return err
+	}
+	r := wire.NewReader(data)
 	var e Edit
 	for len(r.Rest()) > 0 {
 		head := r.Below(wasSigned + ofFormat12 + wasConverted + withCovering + withExtras + mesh.Sites)

@@ -53,6 +53,7 @@ func (d *Doc) FreezeFor(at mesh.Vector) *Frozen {
 	f.lease, f.limits, f.weight = d.generations.lease(), d.limits, d.weight.total()
 	f.summarized, f.sweep.purge = d.weight.summarized, nil
 	if d.coldHistory != nil {
+		d.coldHistory.adoptLastImage()
 		a := *d.coldHistory
 		f.coldHistory, f.restored = &a, sync.OnceValue(f.restore)
 	}

@@ -20,6 +20,9 @@ type imageReader struct {
 	in  *bufio.Reader
 	sum uint32
 	err error
+
+	offset uint64  // of the next byte
+	chunks []Chunk // in which the image lies, if it stays on a disk
 }
 
 func (r *imageReader) fail(err error) {
@@ -40,7 +43,7 @@ func (r *imageReader) fill(b []byte) {
 	if r.err != nil {
 		clear(b)
 	}
-	r.sum = crc32.Update(r.sum, castagnoli, b)
+	r.sum, r.offset = crc32.Update(r.sum, castagnoli, b), r.offset+uint64(len(b))
 }
 
 func (r *imageReader) ReadByte() (byte, error) {
@@ -61,10 +64,12 @@ func (r *imageReader) uint() uint64 {
 func (r *imageReader) vector() mesh.Vector { return mesh.Vector{r.uint(), r.uint(), r.uint()} }
 
 // bytes reads a length and that many bytes, into buffer if it has room.
-// The buffer grows only as bytes arrive, so a forged length cannot make it huge.
-func (r *imageReader) bytes(buffer []byte) []byte {
+func (r *imageReader) bytes(buffer []byte) []byte { return r.take(buffer, r.uint()) }
+
+// take reads so many bytes. The buffer grows only as they arrive, so a forged size cannot make it huge.
+func (r *imageReader) take(buffer []byte, size uint64) []byte {
 	buffer = buffer[:0]
-	for left := r.uint(); left > 0 && r.err == nil; {
+	for left := size; left > 0 && r.err == nil; {
 		start := len(buffer)
 		n := int(min(left, uint64(max(start, 1<<20))))
 		buffer = slices.Grow(buffer, n)[:start+n]

@@ -104,9 +104,9 @@ func (r *metadata) reach(v *versionSet) versionSet {
 }
 
 // forget drops the records of edits in v, which no segment may still name.
-func (r *metadata) forget(v mesh.Vector) {
+func (r *metadata) forget(v mesh.Vector, g *generations) {
 	for site := range r.records {
-		r.records[site].dropBefore(uint32(v[site] + 1))
+		r.records[site].trimBefore(uint32(v[site]+1), g)
 	}
 	// Whole pages go at once, so it is enough to test the last set of each.
 	for r.copies.count > 0 {

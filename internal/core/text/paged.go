@@ -61,6 +61,20 @@ func (s *pagedArray[T]) push(item T, g *generations) {
 	s.count++
 }
 
+// trimBefore is dropBefore that frees part of a page too, if that has most of the items. A short window would otherwise keep a page for each site.
+func (s *pagedArray[T]) trimBefore(i uint32, g *generations) {
+	s.dropBefore(i)
+	dropped := int((i - s.first) & dotMask)
+	if dropped == 0 || 2*dropped < s.count {
+		return
+	}
+	rest := pagedArray[T]{first: i & dotMask}
+	for ; rest.count < s.count-dropped; i++ {
+		rest.push(s.get(i), g)
+	}
+	*s = rest
+}
+
 // dropBefore frees what it can of the items before index i.
 func (s *pagedArray[T]) dropBefore(i uint32) {
 	n := int((i - s.first) & dotMask)

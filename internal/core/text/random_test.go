@@ -58,6 +58,9 @@ type world struct {
 	oldEdits   int // how many of the first are of format 11
 	valueRand  *rand.Rand
 	valueHabit int // how many edits in four have values
+
+	shelfRand *rand.Rand // nil unless the sites leave old versions on their disks
+	disks     [mesh.Sites]testDisk
 }
 
 type site struct {
@@ -78,6 +81,9 @@ func runHistory(t *testing.T, seed uint64, adjust func(*limits)) {
 	}()
 	w := newWorld(t, seed)
 	adjust(&w.limits)
+	if w.limits.coldHistory.minWindow == onlyWhenAsked {
+		w.shelfRand = rand.New(rand.NewPCG(seed, 2))
+	}
 	defer w.readers.Wait()
 	for range w.pick(30, 60, 60, 120, 300) {
 		w.step(mesh.Site(w.IntN(mesh.Sites)))
@@ -88,7 +94,7 @@ func runHistory(t *testing.T, seed uint64, adjust func(*limits)) {
 
 func newWorld(t testing.TB, seed uint64) *world {
 	w := &world{TB: t, Rand: rand.New(rand.NewPCG(seed, 0))}
-	w.limits = limits{w.pick(4, 9, 1000), w.pick(2, 4, 8, 40), w.pick(60, 4000), 0, w.pick(2, 4, 8, 96), w.pick(1, 20, 500), 2000, 0, 0, 0, modelSolidDelete, w.pick(0, 2, 256), w.pick(1, 100, 16<<10), modelScenes[seed/7%4], seed % 2 << 19, 1 + int(seed%7), coldLimits{}, false}
+	w.limits = limits{w.pick(4, 9, 1000), w.pick(2, 4, 8, 40), w.pick(60, 4000), 0, w.pick(2, 4, 8, 96), w.pick(1, 20, 500), 2000, 0, 0, 0, modelSolidDelete, w.pick(0, 2, 256), w.pick(1, 100, 16<<10), modelScenes[seed/7%4], seed % 2 << 19, coldLimits{}, false}
 	if seed%3 == 0 {
 		w.limits.densePatches = 1 + int(seed%2)
 	}
@@ -137,6 +143,9 @@ func (w *world) step(s mesh.Site) {
 		w.restart(s)
 	case 1, 2:
 		w.read(s)
+	}
+	if w.shelfRand != nil {
+		w.shelve(s)
 	}
 	if w.valueRand.IntN(40) == 0 {
 		w.checkAllVersions(s)

@@ -62,7 +62,7 @@ func (d *Doc) sweepStep() (more bool) {
 		if s.next.block == len(d.blocks) {
 			p.trim(&d.history)
 			d.footprints.dropBefore(p.folder.unsettled)
-			d.forget(s.done)
+			d.forget(s.done, &d.generations)
 			d.patches.forgetBefore(p.folder.oldest, &d.generations)
 			*s = sweep{previous: s.done, done: s.target, target: s.target}
 			d.weigh()

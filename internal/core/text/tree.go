@@ -24,8 +24,7 @@ type limits struct {
 
 	cachedWindow uint64 // of edits, beyond which lengths are worth remembering
 
-	recentAuthors int // that can always be found by name
-	coldHistory   coldLimits
+	coldHistory coldLimits
 
 	ignoresConflicts bool
 }
@@ -33,9 +32,9 @@ type limits struct {
 var defaultLimits = limits{
 	segmentBytes: 1000, leafSegments: 192, leafBytes: 16 << 10, leafDots: maxDots - 8, blockLeaves: 96, tidySegments: 12_000,
 	densePatches: 2000, denseShare: 6, shortBlocks: 8, parallelEdits: 32, cachedWindow: 1 << 19,
-	longOldDeletion: 1000, pileFrom: 256, excerptPageBytes: 64 << 10, recentAuthors: 8000,
+	longOldDeletion: 1000, pileFrom: 256, excerptPageBytes: 64 << 10,
 	scene:       sceneLimits{writers: 8, edits: 1000, bytes: maxListedDeletions},
-	coldHistory: coldLimits{minWindow: 4096, charsPerEdit: 4, maxWeight: 80 << 20, maxLogWeight: 8 << 20},
+	coldHistory: coldLimits{minWindow: 4096, charsPerEdit: 4, maxWeight: 128 << 20, maxLogWeight: 8 << 20},
 }
 
 // fill is how full a leaf of this size is, in percent.

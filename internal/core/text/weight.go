@@ -29,7 +29,7 @@ const (
 	bytesPerPatch     = 64
 	bytesPerFootprint = 12
 	bytesPerEvent     = 12 // in the histories of a block and of the root
-	bytesPerAuthor    = 96
+	bytesPerAuthor    = 56
 
 	bytesPerPin      = 16
 	bytesPerPinValue = 160 // with the entry that interns its data
@@ -184,8 +184,7 @@ func (s *pagedArray[T]) weight() int {
 }
 
 func (a *authors) weight() int {
-	const mapEntry = 56
-	return (len(a.recent)+len(a.earlier))*mapEntry + capacity(a.chars) + capacity(a.free) + a.nameBytes
+	return capacity(a.index.slots) + capacity(a.chars) + capacity(a.free) + a.nameBytes
 }
 
 // capacity is the size in bytes of the array behind s.

@@ -1,0 +1,240 @@
+package text
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+var errDeleted = errors.New("the chunk has been deleted")
+
+type testChunk struct {
+	data    []byte
+	deleted atomic.Bool
+}
+
+func (c *testChunk) Size() int { return len(c.data) }
+
+func (c *testChunk) Read() ([]byte, error) {
+	if c.deleted.Load() {
+		return nil, errDeleted
+	}
+	return bytes.Clone(c.data), nil
+}
+
+// testDisk is a Shelf that has one image.
+type testDisk struct {
+	chunkBytes int
+	image      []Chunk
+	written    int          // bytes, of all its images
+	of         *coldHistory // whose image that is
+}
+
+func (d *testDisk) ChunkBytes() int { return d.chunkBytes }
+
+func (d *testDisk) Write(data []byte) (int, error) {
+	for some := range slices.Chunk(data, d.chunkBytes) {
+		d.Put(some)
+	}
+	return len(data), nil
+}
+
+func (d *testDisk) Put(data []byte) (Chunk, error) {
+	c := &testChunk{data: bytes.Clone(data)}
+	d.image, d.written = append(d.image, c), d.written+len(data)
+	return c, nil
+}
+
+func (d *testDisk) Keep(c Chunk) error {
+	_, err := c.Read()
+	d.image = append(d.image, c)
+	return err
+}
+
+// save writes an image, and returns its bytes. It deletes the chunks of the last, as a document's owner does.
+// It spares those of another cold history, whose readers would get an error.
+func (d *testDisk) save(t testing.TB, doc *Doc) (image []byte) {
+	old, f, of := d.image, doc.Freeze(), doc.coldHistory
+	defer f.Release()
+	d.image = nil
+	if d.written%2 == 0 {
+		doc.Tidy() // An image is written beside the edits.
+	}
+	if err := f.WriteToShelf(d); err != nil {
+		t.Fatal(err)
+	}
+	for _, c := range old {
+		if d.of == of && !slices.Contains(d.image, c) {
+			c.(*testChunk).deleted.Store(true)
+		}
+	}
+	d.of = of
+	for _, c := range d.image {
+		image = append(image, must(c.Read())...)
+	}
+	return image
+}
+
+// onlyWhenAsked is a least window that no document reaches by itself.
+const onlyWhenAsked = math.MaxUint32
+
+// The law: a text that shelves, purges and loads at any moments reads and merges as the model does, which keeps everything.
+func TestAShelvedTextAgreesWithModel(t *testing.T) {
+	runHistories(t, *seeds/2, func(s *limits) {
+		s.coldHistory = coldLimits{minWindow: onlyWhenAsked, maxWeight: 1 << 20, maxLogWeight: 500 * s.leafSegments}
+	})
+}
+
+func (w *world) shelve(s mesh.Site) {
+	d, disk, random := w.sites[s].doc, &w.disks[s], w.shelfRand
+	if random.IntN(3) == 0 {
+		d.KeepInMemoryFrom(w.held[len(w.held)-1-random.IntN(min(len(w.held), 1<<random.IntN(6)))].Join(d.Watermark()))
+	}
+	if random.IntN(4) > 0 {
+		return
+	}
+	if disk.chunkBytes == 0 {
+		disk.chunkBytes = []int{7, 200, 1 << 20}[random.IntN(3)]
+	}
+	image := disk.save(w, d)
+	if random.IntN(4) == 0 {
+		for i, c := range disk.image { // The readers of the text that it replaces keep theirs.
+			disk.image[i] = &testChunk{data: c.(*testChunk).data}
+		}
+		loaded, err := decode(bytes.NewReader(image), &w.limits, disk.image...)
+		if err != nil || !bytes.Equal(loaded.Freeze().Encode(), image) {
+			w.Fatalf("a loaded document differs from its image: %v", err)
+		}
+		if a := loaded.coldHistory; a != nil && a.snapshot.image.heldBytes()+a.log.packed.heldBytes() > 0 {
+			w.Fatal("a loaded document has its cold history in memory")
+		}
+		w.sites[s].doc, disk.of = loaded, loaded.coldHistory
+	}
+}
+
+// steadyWork rewrites a short text for ever. Each writer stays for a few edits.
+type steadyWork struct {
+	*rand.Rand
+	*Doc
+	disk testDisk
+}
+
+func newSteadyWork() *steadyWork {
+	w := &steadyWork{Rand: rand.New(rand.NewPCG(1, 0)), Doc: New(), disk: testDisk{chunkBytes: 1 << 20}}
+	write(w.Doc, Patch{Insert: string(bytes.Repeat([]byte("shall pay "), 1000))})
+	return w
+}
+
+func (w *steadyWork) round(t *testing.T, edits int) {
+	w.KeepInMemoryFrom(w.Version())
+	for range edits {
+		v, size := w.Version(), 5+w.IntN(50)
+		patch := Patch{At: w.IntN(9000), Delete: size, Insert: fmt.Sprintf("%0*d", size, w.Uint32()%100_000)}
+		w.Apply(&Edit{Site: mesh.Site(w.IntN(mesh.Sites)), Base: v, Seen: v, Key: w.Uint64(), Author: Author{Name: fmt.Sprint("writer-", v.Sum()/2)}, Patches: []Patch{patch}})
+	}
+	if tidyAll(w.Doc); w.AwaitsImage() {
+		w.disk.save(t, w.Doc)
+		tidyAll(w.Doc)
+	}
+}
+
+func TestAnImageWritesOnlyWhatHasChanged(t *testing.T) {
+	t.Parallel()
+	const rounds, edits = 40, 250
+	w := newSteadyWork()
+	var written [3]int
+	for i := range written {
+		before := w.disk.written
+		for range rounds {
+			w.round(t, edits)
+		}
+		written[i] = w.disk.written - before
+	}
+	if a := w.coldHistory; written[2] > written[1]*5/4 || len(a.log.packed) > 8 || w.Watermark() != (mesh.Vector{}) {
+		t.Errorf("equal numbers of edits wrote %v bytes; the log is in %d chunks, and the watermark is %v", written, len(a.log.packed), w.Watermark())
+	}
+}
+
+func TestAColdHistoryThatCannotBeReadIsAnErrorOfItsOwn(t *testing.T) {
+	w := newSteadyWork()
+	old := w.Version()
+	for range 3 {
+		w.round(t, 500)
+	}
+	want := w.Freeze().Text(old, 0, math.MaxInt)
+	lost := w.coldHistory.snapshot.image[0].chunk.(*testChunk)
+	lost.deleted.Store(true)
+	failed := w.FreezeBetween(old, old).Decoding()
+	func() {
+		defer func() {
+			if err, _ := recover().(error); !errors.Is(err, ErrUnreadable) || !errors.Is(err, errDeleted) || !failed.IsUnreadable() {
+				t.Errorf("the read ended with %v", err)
+			}
+		}()
+		failed.Run()
+	}()
+	lost.deleted.Store(false)
+	if f := w.FreezeBetween(old, old); f.Decoding() == failed || f.Text(old, 0, math.MaxInt) != want {
+		t.Error("a later read did not try again")
+	}
+}
+
+func TestSumsAreJoinedWithoutTheirBytes(t *testing.T) {
+	random := rand.NewChaCha8([32]byte{})
+	data := make([]byte, 1<<17)
+	random.Read(data)
+	for _, cut := range []int{0, 1, 255, 77_777, len(data) - 1, len(data)} {
+		sum := func(b []byte) uint32 { return crc32.Checksum(b, castagnoli) }
+		if got := joinSums(sum(data[:cut]), sum(data[cut:]), len(data)-cut); got != sum(data) {
+			t.Errorf("cut at %d: the sum is %x, not %x", cut, got, sum(data))
+		}
+	}
+}
+
+func TestALogIsReadAsCompressedWhateverItsSize(t *testing.T) {
+	random := rand.NewChaCha8([32]byte{})
+	noise := make([]byte, 400)
+	random.Read(noise)
+	padded, w := 0, columnWriter{}
+	for zeros := range 100 { // One of these saves just what a frame adds.
+		data := append(bytes.Clone(noise), make([]byte, zeros)...)
+		l := editLog{data: noise}.pack(&w)
+		l.data = data[len(noise):]
+		l = l.pack(&w)
+		padded += bit(bytes.HasSuffix(l.packed.bytes(), emptyFrame))
+		if got, err := l.unpack(); err != nil || !bytes.Equal(got, data) || l.packed.size() == l.unpackedBytes {
+			t.Fatalf("%d bytes became %d: %v", len(data), l.packed.size(), err)
+		}
+	}
+	if padded == 0 {
+		t.Error("no log was as long compressed")
+	}
+}
+
+func TestAuthorsAreFoundAsTheyComeAndGo(t *testing.T) {
+	random, d, ids := rand.New(rand.NewPCG(1, 0)), New(), map[Author]authorID{}
+	for step := range 40_000 {
+		a := Author{fmt.Sprint(random.IntN(300)), random.IntN(2) == 0}
+		if got := d.findAuthor(a); got != ids[a] {
+			t.Fatalf("step %d: %v is %d, not %d", step, a, got, ids[a])
+		}
+		if isGrowing := step/5000%2 == 0; ids[a] == 0 && isGrowing {
+			ids[a] = d.intern(a)
+			d.countChars(ids[a], 1)
+		} else if ids[a] != 0 && (!isGrowing || random.IntN(4) == 0) {
+			d.countChars(ids[a], -1)
+			delete(ids, a)
+		}
+	}
+	if len(d.authors.index.slots) > 8*(len(ids)+1) {
+		t.Errorf("%d authors are left, in %d slots", len(ids), len(d.authors.index.slots))
+	}
+}
