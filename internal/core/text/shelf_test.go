@@ -1,6 +1,7 @@
 package text
 
 import (
+	"bufio"
 	"bytes"
 	"errors"
 	"fmt"
@@ -236,5 +237,27 @@ func TestAuthorsAreFoundAsTheyComeAndGo(t *testing.T) {
 	}
 	if len(d.authors.index.slots) > 8*(len(ids)+1) {
 		t.Errorf("%d authors are left, in %d slots", len(ids), len(d.authors.index.slots))
+	}
+}
+
+// A node of 0.3 reads a cold history's part as it does any other.
+func TestAShelvedLogIsAnOrdinaryColumn(t *testing.T) {
+	w := newSteadyWork()
+	for range 12 {
+		w.round(t, 250)
+	}
+	r := &imageReader{in: bufio.NewReader(bytes.NewReader(w.disk.save(t, w.Doc)))}
+	w.Tidy()
+	r.ReadByte()
+	decodeHead(r, w.limits)
+	snapshot, a := r.bytes(nil), w.coldHistory
+	r.decodePart(3, func(p part) error {
+		if len(a.log.packed) < 2 || !bytes.Equal(p[2].Rest(), must(a.log.unpack())) {
+			t.Errorf("a log in %d chunks reads differently", len(a.log.packed))
+		}
+		return nil
+	})
+	if r.err != nil || !bytes.Equal(snapshot, a.snapshot.image.bytes()) {
+		t.Errorf("the snapshot reads differently: %v", r.err)
 	}
 }
