@@ -111,9 +111,14 @@ func (s *Set) shelve(d *Document) bool {
 // isWorthShelving counts versions. Letting any go takes a sweep of the whole text.
 // The first cost more: from then on each edit is logged, and merged again for a snapshot. That is made from a whole copy, for which the jobs' share must have room.
 func (s *Set) isWorthShelving(t *text.Doc, leaving, staying uint64) bool {
-	bytes, weight := int(leaving)*versionBytes, t.Weight()
-	if t.HasColdHistory() {
-		return bytes >= weight/4
+	frees := int(leaving)*versionBytes >= s.worthFreeing(t)
+	return frees && (t.HasColdHistory() || leaving >= max(s.tuning.ShelveEdits, staying) && t.Weight() <= s.node.jobs.Limit())
+}
+
+// worthFreeing is the least memory that pays for a sweep or an image, each of which reads the whole text. A full share is dearer than that time.
+func (s *Set) worthFreeing(t *text.Doc) int {
+	if s.node.Used() > s.node.limit/8*7 {
+		return t.Weight() / 10
 	}
-	return bytes >= weight/4 && leaving >= max(s.tuning.ShelveEdits, staying) && weight <= s.node.jobs.Limit()
+	return t.Weight() / 4
 }

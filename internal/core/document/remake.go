@@ -105,7 +105,7 @@ func (s *Set) remakeImage(past *Past, from remakeFrom, target mesh.Vector) ([]ch
 	if err != nil {
 		return nil, err
 	}
-	return s.writeImage(past.Name, t.Freeze())
+	return s.writeImage(past.Name, t.Freeze(), false)
 }
 
 // remake returns what an image of a version should hold, conflicts included. It uses the manifest's own only for a later one.

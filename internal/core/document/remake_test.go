@@ -1,7 +1,6 @@
 package document
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
@@ -102,10 +101,10 @@ func (r *rig) forgeColdHistory(doc string) {
 	d, chunks := r.Get(doc), r.tables.Chunks()
 	image, _ := io.ReadAll(chunks.NewReader(doc, d.manifest.Image))
 	image = image[:len(image)-4]
-	snapshot := bytes.Index(image[1:], image[:4]) + 1 // It begins as any image does.
-	if snapshot == 0 {
+	if len(d.manifest.Image) < 3 || image[d.manifest.Image[0].Size] != image[0] { // It has its own chunks, and begins as any image does.
 		r.t.Fatal("the image has no cold history")
 	}
+	snapshot := d.manifest.Image[0].Size
 	image[snapshot+100] ^= 1
 	w := chunks.NewWriter(doc, 1<<20)
 	w.Write(binary.BigEndian.AppendUint32(image, crc32.Checksum(image, crc32.MakeTable(crc32.Castagnoli))))

@@ -11,7 +11,7 @@ type authorID uint32
 // authors counts each author's stored text, so that a name goes with its last character.
 type authors struct {
 	index     authorIndex
-	chars     []int // by authorID - 1
+	chars     []int32 // by authorID - 1
 	free      []authorID
 	total     int // of chars
 	nameBytes int
@@ -45,7 +45,7 @@ func (d *Doc) addAuthor(a Author) authorID {
 func (d *Doc) countChars(id authorID, chars int) {
 	a := &d.authors
 	a.total += chars
-	a.chars[id-1] += chars
+	a.chars[id-1] += int32(chars)
 	if a.chars[id-1] > 0 {
 		return
 	}
@@ -57,7 +57,7 @@ func (d *Doc) countChars(id authorID, chars int) {
 }
 
 // restoreAuthors derives the authors from the names, and from how much stored text each has.
-func (d *Doc) restoreAuthors(chars []int) {
+func (d *Doc) restoreAuthors(chars []int32) {
 	d.authors = authors{chars: chars}
 	a := &d.authors
 	for i, n := range chars {
@@ -67,7 +67,7 @@ func (d *Doc) restoreAuthors(chars []int) {
 			continue
 		}
 		author := d.names.get(uint32(id))
-		a.total += n
+		a.total += int(n)
 		a.nameBytes += len(author.Name)
 		a.index.add(author, id)
 	}

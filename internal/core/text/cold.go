@@ -264,8 +264,8 @@ func (d *Doc) ColdWeight() int {
 	return max(0, d.coldHistory.wholeWeight()-d.Weight())
 }
 
-// AwaitsImage reports whether WriteToShelf would free a good part of the document's memory, or is needed to keep its cold history quick to restore.
-func (d *Doc) AwaitsImage() bool {
+// AwaitsImage reports whether WriteToShelf would free more than so many bytes, or must soon make a snapshot.
+func (d *Doc) AwaitsImage(worthFreeing int) bool {
 	a := d.coldHistory
 	switch {
 	case a == nil || a.next.Load() != nil:
@@ -273,15 +273,20 @@ func (d *Doc) AwaitsImage() bool {
 	case a.snapshot.image == nil:
 		return a.isOfUse()
 	}
-	return a.snapshot.image.heldBytes()+a.log.packed.heldBytes()+len(a.log.data) > d.weight.total()/4 || a.hasLongLog(d.limits)
+	return a.snapshot.image.heldBytes()+a.log.packed.heldBytes()+capacity(a.log.data) > worthFreeing || a.hasLongLog(d.limits, overdue)
 }
 
-// ImageWeight is about the memory that it takes to write an image now. A new snapshot is made from a copy with every usable version.
-func (d *Doc) ImageWeight() int {
-	if a := d.coldHistory; a != nil && d.watermark != a.watermark && a.needsSnapshot(d.version, d.limits) {
-		return a.wholeWeight()
+// SnapshotWeight is about the memory that the next image takes to write, if it is due to have a new snapshot. That is made from a copy
+// with every usable version. It also reports whether the image may be written without one.
+func (d *Doc) SnapshotWeight() (weight int, canWait bool) {
+	a := d.coldHistory
+	if a == nil {
+		return 0, true
 	}
-	return 0
+	if a.adoptLastImage(); d.watermark == a.watermark || !a.needsSnapshot(d.version, d.limits, due) {
+		return 0, true
+	}
+	return a.wholeWeight(), !a.needsSnapshot(d.version, d.limits, overdue)
 }
 
 // maintainColdHistory starts or ends the cold history, and lets the versions that it holds go from memory if they are not in use.
@@ -384,7 +389,7 @@ func (f *Frozen) restore() *Frozen {
 
 // forEncoding returns the same document with an up-to-date snapshot, and only
 // recent versions outside it, so that decoding it takes little time and memory.
-func (f *Frozen) forEncoding(w *columnWriter) *Frozen {
+func (f *Frozen) forEncoding(w *columnWriter, u urgency) *Frozen {
 	if f.coldHistory == nil {
 		return f
 	}
@@ -393,7 +398,7 @@ func (f *Frozen) forEncoding(w *columnWriter) *Frozen {
 		recent.coldHistory = nil
 		return &recent
 	}
-	if a.needsSnapshot(f.version, f.limits) {
+	if a.needsSnapshot(f.version, f.limits, u) {
 		a.snapshot, a.log = f.takeSnapshot(), editLog{}
 	}
 	a.log = a.log.pack(w)
@@ -406,14 +411,22 @@ func (f *Frozen) forEncoding(w *columnWriter) *Frozen {
 	return &recent
 }
 
+// urgency is how far a snapshot may be put off. Documents that began together fall due together, and must take turns.
+type urgency uint64
+
+const (
+	due urgency = iota
+	overdue
+)
+
 // needsSnapshot bounds the log, and how long deleted text outlives the watermark in the snapshot.
-func (a *coldHistory) needsSnapshot(version mesh.Vector, limits *limits) bool {
-	expired := a.watermark.Sum() - a.snapshot.watermark.Sum()
-	return a.snapshot.image == nil || a.hasLongLog(limits) || expired > (version.Sum()-a.watermark.Sum())/8
+func (a *coldHistory) needsSnapshot(version mesh.Vector, limits *limits, u urgency) bool {
+	expired, window := a.watermark.Sum()-a.snapshot.watermark.Sum(), version.Sum()-a.watermark.Sum()
+	return a.snapshot.image == nil || a.hasLongLog(limits, u) || expired > window*uint64(1+u)/8
 }
 
-func (a *coldHistory) hasLongLog(limits *limits) bool {
-	return a.log.weight > limits.coldHistory.maxLogWeight/2 || a.log.size() > maxPacked
+func (a *coldHistory) hasLongLog(limits *limits, u urgency) bool {
+	return a.log.weight > limits.coldHistory.maxLogWeight*int(2+u)/4 || a.log.size() > maxPacked
 }
 
 func (f *Frozen) takeSnapshot() snapshot {
@@ -431,11 +444,11 @@ func (f *Frozen) purgedTo(watermark mesh.Vector) *Frozen {
 	later := *f
 	later.watermark, later.coldHistory = watermark, nil
 	d := later.Thaw()
-	chars := make([]int, f.names.count)
+	chars := make([]int32, f.names.count)
 	for l := range f.leaves() {
 		for s := range l.all() {
 			if s.length() > 0 {
-				chars[f.authorOf(l.dots[s.ins])-1] += s.length()
+				chars[f.authorOf(l.dots[s.ins])-1] += int32(s.length())
 			}
 		}
 	}

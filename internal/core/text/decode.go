@@ -344,7 +344,7 @@ func (dec *leafDecoder) dot(column int) dot {
 func (d *Doc) validate(leaves []*leaf, swept int) bool {
 	const leavesInJob = 128
 	var mutex sync.Mutex // for chars and valid
-	chars, valid := make([]int, d.names.count), true
+	chars, valid := make([]int32, d.names.count), true
 	previous, done := versionSetOf(d.sweep.previous), versionSetOf(d.sweep.done)
 	inParallelUrgently((len(leaves)+leavesInJob-1)/leavesInJob, func(job int) {
 		var room [maxDots]authorChars
@@ -357,7 +357,7 @@ func (d *Doc) validate(leaves []*leaf, swept int) bool {
 			mutex.Lock()
 			valid = valid && ok && (len(leaves[i].segments) > 0 || len(leaves) == 1)
 			for _, c := range counts {
-				chars[c.author-1] += c.chars
+				chars[c.author-1] += int32(c.chars)
 			}
 			mutex.Unlock()
 		}

@@ -51,7 +51,7 @@ func (s *pagedArray[T]) copyPage(n, size int, g *generations) {
 // push needs no copy, since a frozen array does not look past its own end.
 func (s *pagedArray[T]) push(item T, g *generations) {
 	n, i := s.count/arrayPageSize, s.count%arrayPageSize
-	size := min(max(2*s.count, 1), arrayPageSize)
+	size := min(i+max(min(s.count, 16), s.count/6, 1), arrayPageSize) // The spare room is never much of the whole.
 	if i == 0 {
 		s.pages = append(s.pages, arrayPage[T]{make([]T, size), g.now})
 	} else if i == len(s.pages[n].items) {

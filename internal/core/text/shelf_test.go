@@ -69,7 +69,7 @@ func (d *testDisk) save(t testing.TB, doc *Doc) (image []byte) {
 	if d.written%2 == 0 {
 		doc.Tidy() // An image is written beside the edits.
 	}
-	if err := f.WriteToShelf(d); err != nil {
+	if err := f.WriteToShelf(d, d.written%3 == 0); err != nil {
 		t.Fatal(err)
 	}
 	for _, c := range old {
@@ -141,7 +141,7 @@ func (w *steadyWork) round(t *testing.T, edits int) {
 		patch := Patch{At: w.IntN(9000), Delete: size, Insert: fmt.Sprintf("%0*d", size, w.Uint32()%100_000)}
 		w.Apply(&Edit{Site: mesh.Site(w.IntN(mesh.Sites)), Base: v, Seen: v, Key: w.Uint64(), Author: Author{Name: fmt.Sprint("writer-", v.Sum()/2)}, Patches: []Patch{patch}})
 	}
-	if tidyAll(w.Doc); w.AwaitsImage() {
+	if tidyAll(w.Doc); w.AwaitsImage(w.Weight() / 4) {
 		w.disk.save(t, w.Doc)
 		tidyAll(w.Doc)
 	}
