@@ -132,7 +132,7 @@ func TestAWrongColdHistoryIsMadeAgain(t *testing.T) {
 		},
 		"for a new image": func(r *rig) {
 			r.apply("lease", "late:1", text.Patch{At: 7, Insert: "!"})
-			churn(r, 2*edits, 3*edits)
+			churn(r, 2*edits, 11*edits) // enough for a new snapshot
 			r.imageNow("lease")
 		},
 	} {
@@ -149,6 +149,9 @@ func TestAWrongColdHistoryIsMadeAgain(t *testing.T) {
 		r.read("lease") // which may be refused
 		if got := r.read("lease"); got != "90 days!" || slices.Equal(forged, r.Get("lease").manifest.Image) {
 			t.Errorf("once it was needed %s, the document reads %.200q", name, got)
+		}
+		if got := r.Get("lease").text.Slice(mesh.Vector{1}, 0, 100); got != "30 days" {
+			t.Errorf("once it was needed %s, its first version reads %q", name, got)
 		}
 	}
 }
