@@ -1,6 +1,6 @@
 # Old versions stay encoded until they are needed
 
-Status: stands.
+Status: stands. The snapshot and the log now [stay on the disk](shelved-versions.md), and every name is indexed.
 
 **Problem.** A hundred documents of 30 KB, with 36,000 edits each, left a node at 1,436 MB after a restart. The target is 300 MB.
 Every one of those edits is inside its document's window, so every version must stay usable.

@@ -111,7 +111,11 @@ func (w *world) shelve(s mesh.Site) {
 			disk.image[i] = &testChunk{data: c.(*testChunk).data}
 		}
 		loaded, err := decode(bytes.NewReader(image), &w.limits, disk.image...)
-		if err != nil || !bytes.Equal(loaded.Freeze().Encode(), image) {
+		var again bytes.Buffer
+		if err == nil {
+			_, err = loaded.Freeze().write(&summingWriter{out: &again, snapshotIf: overdue})
+		}
+		if err != nil || !bytes.Equal(again.Bytes(), image) {
 			w.Fatalf("a loaded document differs from its image: %v", err)
 		}
 		if a := loaded.coldHistory; a != nil && a.snapshot.image.heldBytes()+a.log.packed.heldBytes() > 0 {
