@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"time"
 
@@ -54,7 +55,7 @@ func writeCaller(ctx context.Context, w *wire.Writer) {
 	w.Text(c.ID)
 	w.Text(c.Name)
 	w.Int(c.Issued.UnixMilli())
-	for _, list := range [][]string{c.Docs, c.Groups} {
+	for _, list := range [][]string{c.Docs, groupsAndFlags(c)} {
 		w.Count(len(list))
 		for _, s := range list {
 			w.Text(s)
@@ -72,5 +73,23 @@ func readCaller(ctx context.Context, r *wire.Reader) context.Context {
 			*list = append(*list, r.Text())
 		}
 	}
+	c.OnlySuggests, c.Administers = slices.Contains(c.Groups, flagOnlySuggests), slices.Contains(c.Groups, flagAdministers)
 	return access.WithCaller(ctx, c)
+}
+
+// A caller's encoding is closed, so its flags travel as groups. No rule can name these, since they have a control character.
+const (
+	flagOnlySuggests = "\x00s"
+	flagAdministers  = "\x00a"
+)
+
+func groupsAndFlags(c *access.Caller) []string {
+	groups := slices.Clip(c.Groups)
+	if c.OnlySuggests {
+		groups = append(groups, flagOnlySuggests)
+	}
+	if c.Administers {
+		groups = append(groups, flagAdministers)
+	}
+	return groups
 }

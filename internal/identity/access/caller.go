@@ -9,13 +9,16 @@ import (
 )
 
 // Caller is who asked for a change. It goes wherever the change goes, so that the right can be checked again when that takes effect.
-// It has only what a revocation, a wall or the end of a share can bear on.
+// It has only what a revocation, a wall, a matter or the end of a share can bear on.
 type Caller struct {
 	ID     string    `json:"id"`
 	Name   string    `json:"name"`
 	Issued time.Time `json:"issued"`
 	Docs   []string  `json:"docs,omitempty"`
 	Groups []string  `json:"groups,omitempty"`
+	// OnlySuggests says that the change is one that a suggester may make, and Administers is as in a Need that an administrator met.
+	OnlySuggests bool `json:"only_suggests,omitempty"`
+	Administers  bool `json:"administers,omitempty"`
 }
 
 // CallerOf describes a credential's holder.
@@ -38,11 +41,12 @@ func CallerIn(ctx context.Context) *Caller {
 
 // LiftedWalls gives the IDs of the walls that would bar a caller from a document, as for Bars, had they not been lifted.
 func (t *Table) LiftedWalls(c *Caller, doc string) (ids []string) {
+	names := append(t.FiledNames(doc), doc)
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	for _, s := range Subjects([]string{c.Name}, c.Groups) {
 		for _, wall := range t.lifted[s] {
-			if wall.Reach().Meets(doc) {
+			if slices.ContainsFunc(names, wall.Reach().Meets) {
 				ids = append(ids, wall.ID)
 			}
 		}

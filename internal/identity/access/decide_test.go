@@ -48,7 +48,7 @@ func randomRules(random *rand.Rand) *Table {
 
 // Lists and other nodes use Readable, and a replica asks Bars just before it logs. Neither may differ from Decide.
 func TestEveryWayOfAskingGetsTheSameDecision(t *testing.T) {
-	read, edit := Need{Roles: auth.Roles}, Need{Roles: editors}
+	read, edit := Need{Roles: auth.Roles}, Need{Roles: changers}
 	allowed := 0
 	for seed := range uint64(5000) {
 		random := rand.New(rand.NewPCG(seed, 0))

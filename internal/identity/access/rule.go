@@ -1,4 +1,4 @@
-// Package access holds the ethical walls and the shares, and decides every right: see Table.Decide.
+// Package access holds the ethical walls, the shares and the matters, and decides every right: see Table.Decide.
 //
 // A rule never changes. It is made once, and may be lifted once, for good. Both are records in a set that only grows,
 // so nodes that have heard the same records agree, in whatever order they came and whatever their clocks say.
@@ -22,6 +22,8 @@ type Rule struct {
 	// Doc is shared in a Role.
 	Doc  string    `json:"doc,omitempty"`
 	Role auth.Role `json:"role,omitempty"`
+	// Filing is the version of Doc's filing that the share was made under, or "" before the first. It ends with that.
+	Filing string `json:"filing,omitempty"`
 	// Docs, which are names and prefixes that end in "*", are behind a wall.
 	Docs   []string `json:"docs,omitempty"`
 	Names  []string `json:"names,omitempty"`
@@ -58,8 +60,8 @@ func (r Rule) Check() error {
 		most = maxInShare
 	}
 	switch {
-	case r.Doc != "" && r.Role != auth.Reader && r.Role != auth.Editor:
-		return errors.New("role must be reader or editor")
+	case r.Doc != "" && levelOf(r.Role) == noAccess:
+		return errRole
 	case r.Doc == "" && (len(r.Docs) == 0 || len(r.Docs) > maxInWall):
 		return fmt.Errorf(`docs must have 1 to %d names, or prefixes that end in "*"`, maxInWall)
 	case people == 0 || people > most:
@@ -90,7 +92,7 @@ func (r Rule) Equal(other Rule) bool { return r.compare(other) == 0 }
 
 func (r Rule) compare(other Rule) int {
 	fields := func(r Rule) []string {
-		return slices.Concat([]string{r.ID, r.Doc, string(r.Role), r.Reason}, r.Docs, []string{""}, r.Names, []string{""}, r.Groups)
+		return slices.Concat([]string{r.ID, r.Doc, string(r.Role), r.Filing, r.Reason}, r.Docs, []string{""}, r.Names, []string{""}, r.Groups)
 	}
 	return slices.Compare(fields(r), fields(other))
 }

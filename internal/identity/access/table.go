@@ -19,6 +19,7 @@ type Table struct {
 	shares   int
 	wallsBy  map[string]int // their weight, likewise
 	proposed *Table         // or nil; it never changes
+	settings settings
 }
 
 // SetProposed replaces the walls, and the ends of shares, that are enforced though they may yet be withdrawn. They are not listed.
@@ -121,7 +122,7 @@ func (t *Table) walledOff(g *auth.Grant) (scopes Scopes) {
 	return scopes
 }
 
-// SharedAs returns the higher role in which a document is shared with a credential, or "". It takes no account of walls.
+// SharedAs returns the highest role in which a document is shared with a credential, or "". It takes no account of walls.
 func (t *Table) SharedAs(g *auth.Grant, doc string) auth.Role {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
@@ -130,12 +131,15 @@ func (t *Table) SharedAs(g *auth.Grant, doc string) auth.Role {
 
 func (t *Table) sharedAs(g *auth.Grant, doc string) (role auth.Role) {
 	for _, share := range t.rules[doc] {
-		if role != auth.Editor && !share.Lifts && share.isFor(g) && !t.proposesToEnd(share.Rule) {
+		if levelOf(share.Role) > levelOf(role) && share.isFor(g) && t.stands(share) && !t.proposesToEnd(share.Rule) {
 			role = share.Role
 		}
 	}
 	return role
 }
+
+// stands is false of a rule that has been lifted, and of a share whose document has been refiled since.
+func (t *Table) stands(c Change) bool { return !c.Lifts && c.Filing == t.settings.filingOf(c.Doc) }
 
 func (t *Table) proposesToEnd(share Rule) bool {
 	return t.proposed != nil && slices.ContainsFunc(t.proposed.rules[share.Doc], func(c Change) bool { return c.Equal(share) })
@@ -174,7 +178,7 @@ func (t *Table) List(doc, after string, limit int) (page []Change, next string) 
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	for _, c := range t.rules[doc] {
-		if c.Lifts || c.ID <= after {
+		if c.ID <= after || !t.stands(c) {
 			continue
 		}
 		if len(page) >= limit && page[len(page)-1].ID != c.ID {
