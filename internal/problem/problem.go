@@ -29,6 +29,8 @@ const (
 	NotAReply       Code = "not_a_reply"
 	Changed         Code = "changed"
 	FormatOff       Code = "format_off"
+	NoSuchMatter    Code = "no_such_matter"
+	ProviderBarred  Code = "provider_barred"
 
 	PreconditionRequired Code = "precondition_required"
 )

@@ -12,6 +12,8 @@ var statusOf = map[Code]int{
 	BadRequest:       400,
 	Unauthenticated:  401,
 	Forbidden:        403,
+	ProviderBarred:   403,
+	NoSuchMatter:     404,
 	HoldLimit:        403,
 	NoSuchDocument:   404,
 	LedgerExpired:    410,

@@ -4,6 +4,8 @@ import "encoding/json"
 
 type openAI struct{}
 
+func (openAI) written(*answer) int64 { return 0 }
+
 func (openAI) usage(a *answer) object {
 	return object{
 		"prompt_tokens": a.input, "completion_tokens": a.output, "total_tokens": a.input + a.output,
@@ -56,8 +58,10 @@ func (openAI) refusal(message string) any {
 
 type anthropic struct{}
 
-func (anthropic) message(a *answer, content []object, stop any, output int64) object {
-	written := a.cached / 2
+func (anthropic) written(a *answer) int64 { return a.cached / 2 }
+
+func (d anthropic) message(a *answer, content []object, stop any, output int64) object {
+	written := d.written(a)
 	usage := object{"input_tokens": a.input - a.cached, "cache_creation_input_tokens": written, "cache_read_input_tokens": a.cached - written, "output_tokens": output}
 	return object{"id": "msg_stand_in", "type": "message", "role": "assistant", "model": a.Model, "content": content, "stop_reason": stop, "stop_sequence": nil, "usage": usage}
 }

@@ -36,8 +36,11 @@ type Billed struct {
 	Prompt string // the last message's text, by which a test knows its calls
 	Model  string
 	Tokens int64
-	Cap    int64
-	At     time.Time // when the request had been read
+	// Of the Tokens. Only Anthropic's dialect bills for writing to the cache.
+	Input, CacheRead, CacheWrite, Output int64
+
+	Cap int64
+	At  time.Time // when the request had been read
 }
 
 // Provider is a running stand-in.
@@ -183,6 +186,8 @@ type dialect interface {
 	// events returns those before the words, one for each piece of text, and those after.
 	events(a *answer, pieces []string) (before, words, after []string)
 	refusal(message string) any
+	// written is how many of the cached tokens were written, and not read.
+	written(*answer) int64
 }
 
 var plainer = strings.NewReplacer("shall", "must", "prior to", "before", "in the event that", "if", "pursuant to", "under", "in accordance with", "under")
@@ -236,7 +241,8 @@ func (p *Provider) serve(w http.ResponseWriter, r *http.Request, d dialect, key 
 	}
 	// A real provider bills for what it has generated, whether or not anyone reads it.
 	a := compose(&asked, len(body), conduct, line.Cap)
-	line.Tokens = a.input + a.output
+	line.Tokens, line.Input, line.Output, line.CacheWrite = a.input+a.output, a.input-a.cached, a.output, d.written(a)
+	line.CacheRead = a.cached - line.CacheWrite
 	p.charge(line)
 	pause(r, conduct.Delay)
 	switch {

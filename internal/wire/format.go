@@ -31,6 +31,10 @@ const (
 	Extensions
 	// ChosenPlaces is the mark on an object's place that wins over a concurrent move of its former words.
 	ChosenPlaces
+	// ChargeDetails are a charge's time, matter and counts, in its op and in the sums of the ledger.
+	ChargeDetails
+	// Matters are the settings in the policy list, and the shares that let someone suggest.
+	Matters
 )
 
 // features is the one table of what each format turns on. A released format gets no more rows.
@@ -42,6 +46,9 @@ var features = map[Feature]struct {
 	Base:         {"this", BaseFormat},
 	Extensions:   {"a new field of a stored record", 13},
 	ChosenPlaces: {"a place that outlasts a concurrent move", 13},
+
+	ChargeDetails: {"saying whom a model call is for", 13},
+	Matters:       {"a matter, a refiling or a share that lets someone suggest", 13},
 }
 
 // Format is the one that turns the feature on.

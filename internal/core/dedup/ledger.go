@@ -13,9 +13,10 @@ import (
 
 // Charge is one row of the ledger.
 type Charge struct {
-	Doc, ID     string // of the edit; both are empty for a model call that was charged without one
-	Tokens      int64
-	Debt, Model string // of the model call that it pays for, if any
+	Doc, ID      string // of the edit; both are empty for a model call that was charged without one
+	Tokens       int64
+	Debt, Model  string // of the model call that it pays for, if any
+	pool.Details        // whose Counts add up to at most Tokens
 }
 
 // Ledger is one shard's charges of one day, as of the moment that it was asked for. It may be used on any goroutine.
@@ -72,7 +73,8 @@ func (a *Archive) Ledger(day pool.Day, totals pool.Totals) *Ledger {
 func (l *Ledger) has(r *Record) bool { return r.IsCharged() && r.Op.Day.Date() == l.date }
 
 func (r *Record) row() Charge {
-	row := Charge{Tokens: r.Op.Tokens}
+	row := Charge{Tokens: r.Op.Tokens, Details: pool.DetailsIn(r.Op.Extension)}
+	row.Counts = row.Counts.Between(0, row.Tokens)
 	if r.pays {
 		row.Doc, row.ID = r.Doc, r.ID
 	}

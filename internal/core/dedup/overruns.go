@@ -20,7 +20,9 @@ func (l *Ledger) appendOverrun(rows []Charge, r *Record) []Charge {
 		return rows
 	}
 	debt, model := r.Op.Debt()
-	return append(rows, Charge{Tokens: r.Op.Overrun(), Debt: debt, Model: model})
+	row := Charge{Tokens: r.Op.Overrun(), Debt: debt, Model: model, Details: pool.DetailsIn(r.Op.Extension)}
+	row.Counts = row.Counts.Between(r.Op.Tokens, r.Op.Tokens+row.Tokens)
+	return append(rows, row)
 }
 
 // EachOverrun is Each for the day's overruns. A last row with no call has those that release 0.3 kept no record of, or that an override gave up.

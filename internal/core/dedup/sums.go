@@ -22,7 +22,7 @@ import (
 // blocksPerSum is how many full blocks are added up at a time. A writer's row is rewritten once for all of them, and a reader goes through that many at most.
 const blocksPerSum = 4
 
-// Sum adds up the charges that differ only in their tokens, and in what follows the stems of their IDs.
+// Sum adds up the charges that differ only in their tokens and times, and in what follows the stems of their IDs.
 type Sum struct {
 	Charge
 	Count int64
@@ -38,16 +38,17 @@ func stemOf(id string) string {
 
 // Alike is what a charge has in common with the others of its Sum.
 func (c Charge) Alike() Charge {
+	billed := pool.Details{Matter: c.Matter, For: c.For}
 	if c.Debt == "" {
-		return Charge{Doc: c.Doc, ID: stemOf(c.ID)}
+		return Charge{Doc: c.Doc, ID: stemOf(c.ID), Details: billed}
 	}
 	id := strings.LastIndexByte(c.Debt, '\n') + 1 // The document and the owner come first.
-	return Charge{Debt: c.Debt[:id] + cmp.Or(stemOf(c.Debt[id:]), c.Debt[id:]), Model: c.Model}
+	return Charge{Debt: c.Debt[:id] + cmp.Or(stemOf(c.Debt[id:]), c.Debt[id:]), Model: c.Model, Details: billed}
 }
 
-// InAnyDocument leaves out the document of a charge.
+// InAnyDocument leaves out the document of a charge, and its matter.
 func (c Charge) InAnyDocument() Charge {
-	c.Doc, c.Debt = "", c.Debt[max(0, strings.IndexByte(c.Debt, '\n')):]
+	c.Doc, c.Matter, c.Debt = "", "", c.Debt[max(0, strings.IndexByte(c.Debt, '\n')):]
 	return c
 }
 
@@ -100,6 +101,10 @@ func (t Tables) sumKey(l level, date pool.Date, alike Charge) []byte {
 	for _, part := range []string{alike.Doc, alike.ID, alike.Debt, alike.Model} {
 		key.Text(part)
 	}
+	if alike.Details != (pool.Details{}) { // since format 13
+		key.Text(alike.Matter)
+		key.Text(alike.For)
+	}
 	return key
 }
 
@@ -148,8 +153,9 @@ func (t Tables) sumBlocks(summed *[levels]mesh.Vector, site mesh.Site, after, th
 	err := t.Disk.Scan(t.Blocks.Key(uint64(site), after+1), t.Blocks.Key(uint64(site), through+1), func(key, block []byte) bool {
 		damage = skimBlock(block, func(r *Record) {
 			if enough--; r.IsCharged() {
-				of := dayOf{r.Op.Day.Date(), r.row().Alike()}
-				added[of] = added[of].plus(total{r.Op.Tokens, 1})
+				row := r.row()
+				of := dayOf{r.Op.Day.Date(), row.Alike()}
+				added[of] = added[of].plus(total{row.Tokens, 1, row.Counts})
 			}
 		})
 		if enough <= 0 {
@@ -194,17 +200,31 @@ func (t Tables) addToSums(batch kv.Batch, byKey map[string]total) error {
 }
 
 // total is the value of a row of the sums.
-type total struct{ tokens, count int64 }
+type total struct {
+	tokens, charges int64
+	counts          pool.Counts
+}
 
-func (t total) plus(u total) total { return total{t.tokens + u.tokens, t.count + u.count} }
+func (t total) plus(u total) total {
+	return total{t.tokens + u.tokens, t.charges + u.charges, t.counts.Plus(u.counts)}
+}
 
 func (t total) row() (w wire.Writer) {
 	w.Int(t.tokens)
-	w.Int(t.count)
+	w.Int(t.charges)
+	if c := t.counts; c != (pool.Counts{}) { // since format 13
+		for _, count := range []int64{c.Input, c.CacheRead, c.CacheWrite, c.Output} {
+			w.Int(count)
+		}
+	}
 	return w
 }
 
 func readTotal(row []byte) (total, error) {
 	r := wire.NewReader(row)
-	return total{r.Int(), r.Int()}, damagedSums(r.End())
+	t := total{tokens: r.Int(), charges: r.Int()}
+	if len(r.Rest()) > 0 {
+		t.counts = pool.Counts{Input: r.Int(), CacheRead: r.Int(), CacheWrite: r.Int(), Output: r.Int()}
+	}
+	return t, damagedSums(r.End())
 }

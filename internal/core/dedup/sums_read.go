@@ -102,7 +102,10 @@ func (s sumReader) scan(day kv.Table, from []byte, docs Documents, visit func(Su
 	err := s.disk.Scan(from, day.End(), func(key, row []byte) bool {
 		r := wire.NewReader(key[len(day):])
 		t, damage := readTotal(row)
-		sum := Sum{Charge{Doc: r.Text(), ID: r.Text(), Debt: r.Text(), Model: r.Text(), Tokens: t.tokens}, t.count}
+		sum := Sum{Charge{Doc: r.Text(), ID: r.Text(), Debt: r.Text(), Model: r.Text(), Tokens: t.tokens}, t.charges}
+		if sum.Counts = t.counts; len(r.Rest()) > 0 {
+			sum.Matter, sum.For = r.Text(), r.Text()
+		}
 		switch failure = errors.Join(damage, damagedSums(r.End())); {
 		case failure != nil:
 		case sum.document() < docs.First:

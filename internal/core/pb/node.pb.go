@@ -1439,7 +1439,12 @@ type PolicyMessage_Compare struct {
 	// By the asker's own clock.
 	Asked int64 `protobuf:"varint,4,opt,name=asked,proto3" json:"asked,omitempty"`
 	// A stamp that the receiver's list has had, and all of which the asker has.
-	Covered       uint64 `protobuf:"varint,5,opt,name=covered,proto3" json:"covered,omitempty"`
+	Covered uint64 `protobuf:"varint,5,opt,name=covered,proto3" json:"covered,omitempty"`
+	// A checksum of the asker's settings, which the summary leaves out, and perhaps one for each bucket of them.
+	Settings       uint64   `protobuf:"fixed64,6,opt,name=settings,proto3" json:"settings,omitempty"`
+	SettingBuckets []uint64 `protobuf:"fixed64,7,rep,packed,name=setting_buckets,json=settingBuckets,proto3" json:"setting_buckets,omitempty"`
+	// The asker wants the whole list in one answer.
+	Whole         bool `protobuf:"varint,8,opt,name=whole,proto3" json:"whole,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1502,6 +1507,27 @@ func (x *PolicyMessage_Compare) GetCovered() uint64 {
 	return 0
 }
 
+func (x *PolicyMessage_Compare) GetSettings() uint64 {
+	if x != nil {
+		return x.Settings
+	}
+	return 0
+}
+
+func (x *PolicyMessage_Compare) GetSettingBuckets() []uint64 {
+	if x != nil {
+		return x.SettingBuckets
+	}
+	return nil
+}
+
+func (x *PolicyMessage_Compare) GetWhole() bool {
+	if x != nil {
+		return x.Whole
+	}
+	return false
+}
+
 // Difference answers a Compare, whose run and time it repeats, with the records that the asker may lack.
 type PolicyMessage_Difference struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1517,7 +1543,11 @@ type PolicyMessage_Difference struct {
 	// Until the sender's list is first complete: "blank", or the ID of the restore that made its disk.
 	Origin string `protobuf:"bytes,8,opt,name=origin,proto3" json:"origin,omitempty"`
 	// Absent from a build before 0.4.
-	Lineage       *PolicyMessage_Lineage `protobuf:"bytes,9,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	Lineage *PolicyMessage_Lineage `protobuf:"bytes,9,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// More records, each after its length, and together compressed by Zstandard.
+	Settings []byte `protobuf:"bytes,10,opt,name=settings,proto3" json:"settings,omitempty"`
+	// The asker may lack more settings, and should ask again with its buckets.
+	Partial       bool `protobuf:"varint,11,opt,name=partial,proto3" json:"partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1606,6 +1636,20 @@ func (x *PolicyMessage_Difference) GetLineage() *PolicyMessage_Lineage {
 		return x.Lineage
 	}
 	return nil
+}
+
+func (x *PolicyMessage_Difference) GetSettings() []byte {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+func (x *PolicyMessage_Difference) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
 }
 
 // The restores of the whole cluster that the sender's list has been through.
@@ -2051,7 +2095,8 @@ const file_internal_core_pb_node_proto_rawDesc = "" +
 	"\tlimit_day\x18\x1d \x01(\x04R\blimitDay\x1a>\n" +
 	"\bCounters\x12\x1a\n" +
 	"\baccounts\x18\x01 \x03(\rR\baccounts\x12\x16\n" +
-	"\x06totals\x18\x02 \x03(\x04R\x06totals\"\xb0\t\n" +
+	"\x06totals\x18\x02 \x03(\x04R\x06totals\"\xc2\n" +
+	"\n" +
 	"\rPolicyMessage\x12<\n" +
 	"\acompare\x18\x01 \x01(\v2 .quillmesh.PolicyMessage.CompareH\x00R\acompare\x12E\n" +
 	"\n" +
@@ -2060,12 +2105,15 @@ const file_internal_core_pb_node_proto_rawDesc = "" +
 	"\x05offer\x18\x03 \x01(\v2\x1e.quillmesh.PolicyMessage.OfferH\x00R\x05offer\x126\n" +
 	"\x05saved\x18\x04 \x01(\v2\x1e.quillmesh.PolicyMessage.SavedH\x00R\x05saved\x123\n" +
 	"\x04news\x18\x05 \x01(\v2\x1d.quillmesh.PolicyMessage.NewsH\x00R\x04news\x120\n" +
-	"\x03ask\x18\x06 \x01(\v2\x1c.quillmesh.PolicyMessage.AskH\x00R\x03ask\x1ak\n" +
+	"\x03ask\x18\x06 \x01(\v2\x1c.quillmesh.PolicyMessage.AskH\x00R\x03ask\x1a\xc6\x01\n" +
 	"\aCompare\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
 	"\asummary\x18\x03 \x03(\x04R\asummary\x12\x14\n" +
 	"\x05asked\x18\x04 \x01(\x03R\x05asked\x12\x18\n" +
-	"\acovered\x18\x05 \x01(\x04R\acoveredJ\x04\b\x02\x10\x03\x1a\xf4\x01\n" +
+	"\acovered\x18\x05 \x01(\x04R\acovered\x12\x1a\n" +
+	"\bsettings\x18\x06 \x01(\x06R\bsettings\x12'\n" +
+	"\x0fsetting_buckets\x18\a \x03(\x06R\x0esettingBuckets\x12\x14\n" +
+	"\x05whole\x18\b \x01(\bR\x05wholeJ\x04\b\x02\x10\x03\x1a\xaa\x02\n" +
 	"\n" +
 	"Difference\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
@@ -2075,7 +2123,10 @@ const file_internal_core_pb_node_proto_rawDesc = "" +
 	"\x05stamp\x18\x06 \x01(\x04R\x05stamp\x12\x18\n" +
 	"\arunning\x18\a \x01(\x03R\arunning\x12\x16\n" +
 	"\x06origin\x18\b \x01(\tR\x06origin\x12:\n" +
-	"\alineage\x18\t \x01(\v2 .quillmesh.PolicyMessage.LineageR\alineageJ\x04\b\x02\x10\x03\x1a\xa3\x01\n" +
+	"\alineage\x18\t \x01(\v2 .quillmesh.PolicyMessage.LineageR\alineage\x12\x1a\n" +
+	"\bsettings\x18\n" +
+	" \x01(\fR\bsettings\x12\x18\n" +
+	"\apartial\x18\v \x01(\bR\apartialJ\x04\b\x02\x10\x03\x1a\xa3\x01\n" +
 	"\aLineage\x12\x1a\n" +
 	"\brestores\x18\x01 \x03(\tR\brestores\x12\x12\n" +
 	"\x04used\x18\x02 \x03(\tR\x04used\x12\x1a\n" +

@@ -17,6 +17,8 @@ type Request struct {
 
 	Spender Spender // Whose budgets it counts against. SetBudget, AwaitBudget: the document.
 	Model   string  // Owe: the model that is to be called.
+	For     string  // Owe: as in Details.
+	Counts  Counts  // ReportUsage: likewise. They are zero if the usage is unknown.
 	Limits  Limits  // SetBudget.
 }
 

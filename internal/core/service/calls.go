@@ -60,5 +60,5 @@ func (s *Service) settle(c *call, e *entry.Entry, debt string) *problem.Error {
 	if !s.state.Account.Owes(debt) && !s.sureFor(c) {
 		return s.awaitNews(c, errUnsure)
 	}
-	return s.pay(c, e, pool.Request{Kind: pool.Settle, Hold: debt})
+	return s.pay(c, e, e.Doc, pool.Request{Kind: pool.Settle, Hold: debt})
 }

@@ -84,6 +84,9 @@ type Config struct {
 	Random    func() uint64
 	Fail      func(error) // is told of a disk that cannot be read
 
+	// RefiledIn gives the matter of a document that has been refiled, and otherwise "". It must be quick, and may be nil.
+	RefiledIn func(doc string) string
+
 	LoggedPayloads func() map[chunk.ID]bool // as for history.Config
 
 	Patience     time.Duration // of a request
@@ -115,6 +118,7 @@ type Service struct {
 	pool         pool.Inputs // of this cycle, with its clocks
 	earliestWall time.Time   // by which history expires
 	stampMS      int64       // the time of this cycle's edits
+	lastDetails  lastDetails
 	out          Output
 
 	submitted  []*call

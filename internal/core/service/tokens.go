@@ -47,7 +47,7 @@ func (s *Service) payForEdit(c *call, e *entry.Entry, edit *Edit) *problem.Error
 	}
 	// Without security the author may be an ID's writer, to which a client adds "/<run>" each time it starts.
 	agent, _, _ := strings.Cut(text.LoginOf(edit.Author.Name), "/")
-	return s.pay(c, e, pool.Request{Kind: pool.Charge, Tokens: edit.Tokens, Hold: edit.Hold, Spender: pool.SpenderOf(edit.Doc, agent)})
+	return s.pay(c, e, edit.Doc, pool.Request{Kind: pool.Charge, Tokens: edit.Tokens, Hold: edit.Hold, Spender: pool.SpenderOf(edit.Doc, agent)})
 }
 
 // WaitsFor reports whether requests wait for something that a view without an absent member would bring: its tokens, or another decider.
@@ -57,14 +57,14 @@ func (s *Service) WaitsFor(absent mesh.Site) bool {
 }
 
 // pay logs an entry together with its debit, or has its call wait for tokens.
-func (s *Service) pay(c *call, e *entry.Entry, request pool.Request) *problem.Error {
+func (s *Service) pay(c *call, e *entry.Entry, doc string, request pool.Request) *problem.Error {
 	op, verdict := s.state.Account.Admit(s.PoolInputs(), request)
 	if !s.config.Log.Writable() && (verdict != pool.Paid || s.state.Account.Budgeted(request.Spender) || !s.config.Log.SpeculationCovers(op)) {
 		return ErrRejoining
 	}
 	switch {
 	case verdict == pool.Paid:
-		e.Op = op
+		e.Op = op.WithDetails(s.detailsOf(doc, request))
 		s.log(c, e)
 		return nil
 	case verdict == pool.Invalid:
@@ -172,7 +172,7 @@ func (request *PoolRequest) try(s *Service, c *call) *problem.Error {
 	if (request.Kind == pool.ReportUsage || request.Kind == pool.Renew) && !s.state.Account.Owes(request.Hold) && !s.sureFor(c) {
 		return s.awaitNews(c, errUnsure) // The debt may be another site's, which would then be charged in full.
 	}
-	return s.pay(c, &entry.Entry{Kind: entry.Note}, request.Request)
+	return s.pay(c, &entry.Entry{Kind: entry.Note}, request.Doc, request.Request)
 }
 
 // knowsWhatEnds reports whether this site has the debt or the hold that a release names.

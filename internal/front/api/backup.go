@@ -4,11 +4,13 @@ import (
 	"archive/zip"
 	"cmp"
 	"io"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/go-json-experiment/json"
 
+	"quillmesh.dev/quillmesh/internal/node/policy"
 	"quillmesh.dev/quillmesh/internal/ops/admin"
 	"quillmesh.dev/quillmesh/internal/ops/docs"
 	"quillmesh.dev/quillmesh/internal/ops/tokens"
@@ -29,6 +31,8 @@ type manifest struct {
 	Began time.Time         `json:"began"`
 	Limit int64             `json:"limit"`
 	Docs  map[string]string `json:"docs"` // the version of each
+	// Filings has the matters of the documents that have been refiled: one each, unless refilings have raced.
+	Filings map[string][]string `json:"filings,omitempty"`
 }
 
 // backup holds everything that was acknowledged before it began. Each document is at one version,
@@ -45,7 +49,7 @@ func (s *server) backup(c *call) error {
 		if err := c.flush(); err != nil {
 			return err
 		}
-		b := &backupWriter{s, c, zip.NewWriter(to), manifest{s.node.Site(), c.freshAfter.UTC(), pool.Limit, map[string]string{}}}
+		b := &backupWriter{s, c, zip.NewWriter(to), manifest{s.node.Site(), c.freshAfter.UTC(), pool.Limit, map[string]string{}, map[string][]string{}}}
 		return b.write(pool.Day)
 	})
 }
@@ -76,6 +80,9 @@ func (b *backupWriter) write(today time.Time) error {
 		if err != nil && !problem.Has(err, problem.NoSuchDocument) { // It may have been erased since it was listed.
 			return err
 		}
+	}
+	if err := b.addMatters(); err != nil {
+		return err
 	}
 	if err := b.addLedgers(today); err != nil {
 		return err
@@ -112,6 +119,9 @@ func (b *backupWriter) addDoc(doc string) error {
 		return err
 	}
 	b.manifest.Docs[doc] = text.Version
+	if rights := b.policy.Access(); rights.FilingOf(doc) != "" {
+		b.manifest.Filings[doc] = rights.MattersOf(doc)
+	}
 	if err := b.add("docs/"+doc, text.Text); err != nil {
 		return err
 	}
@@ -121,6 +131,23 @@ func (b *backupWriter) addDoc(doc string) error {
 	}
 	authors.Passages = passagesOf(text)
 	return json.MarshalWrite(file, authors, json.Deterministic(true))
+}
+
+// addMatters writes a listedMatter a line. It follows the documents, so that no text is newer than its matter's restriction.
+func (b *backupWriter) addMatters() (err error) {
+	ids := b.policy.Access().Matters(nil, "", math.MaxInt, func(_, _ string) bool { return true })
+	if len(ids) == 0 {
+		return nil
+	}
+	file, err := b.create("matters.ndjson")
+	for i := 0; i < len(ids) && err == nil; i++ {
+		var state *policy.MatterState
+		if state, err = b.policy.Matter(ids[i]); state != nil {
+			line, _ := json.Marshal(listedMatterOf(ids[i], state)) // It came as JSON.
+			_, err = file.Write(append(line, '\n'))
+		}
+	}
+	return err
 }
 
 // addLedgers sends something now and then, if only an empty day, so that the client goes on waiting.

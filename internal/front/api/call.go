@@ -26,6 +26,7 @@ type call struct {
 	needs   right
 	changes bool   // see right.changes
 	doc     string // checked, if the route has one
+	matter  string // that the caller must be able to see, if the call is about one
 
 	req dispatch.Request // for its operations
 	// The answer has all that was acknowledged before asOf. If freshAfter is set, it must have all from before that.

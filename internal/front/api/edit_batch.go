@@ -142,10 +142,14 @@ func (b *batch) add(c *call, place int, edit docs.Edit, request editRequest) {
 func (b *batch) addApart(c *call, o *outcome, edit docs.Edit, mode review.Mode, copies map[int]*operation.Copy) {
 	b.proposing.Go(func() {
 		defer problem.Survive(&o.err)
+		request := &c.req
+		if mode == review.Suggest {
+			request = c.suggesting()
+		}
 		if copies != nil {
-			o.Proposed, _, o.err = editStructure(&c.req, c.who.withCopies(edit, copies), mode)
+			o.Proposed, _, o.err = editStructure(request, c.who.withCopies(edit, copies), mode)
 		} else {
-			o.Proposed, o.err = reviews.ProposeOp.Do(&c.req, proposalOf(edit, mode))
+			o.Proposed, o.err = reviews.ProposeOp.Do(request, proposalOf(edit, mode))
 		}
 		if o.Current != nil && b.quoted.Add(int64(len(o.Current.Text))) > maxQuotedInBatch {
 			o.Current = nil

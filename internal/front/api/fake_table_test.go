@@ -186,6 +186,9 @@ func newServer(ctx context.Context, n fake, options Options) *server {
 	admin.DrainOp.Substitute(t, func(ctx context.Context, q bool) (none, error) { return none{}, n.Drain(ctx, q) })
 	admin.CopyDiskOp.Substitute(t, func(ctx context.Context, q io.Writer) (none, error) { return none{}, n.CopyDisk(ctx, q) })
 	admin.ChangeRuleOp.Substitute(t, func(ctx context.Context, q admin.PolicyRequest) (admin.PolicyOutcome, error) {
+		if q.Setting != nil { // Matters are tested on real nodes.
+			return admin.PolicyOutcome{Outcome: policy.Outcome{Confirmed: true}}, nil
+		}
 		return admin.PolicyOutcome{Outcome: policy.Outcome{Confirmed: true}}, s.policy.(fakeList).Change(ctx, *q.Change)
 	})
 	admin.ReopenOp.Substitute(t, func(context.Context, admin.PolicyRequest) (admin.PolicyOutcome, error) {

@@ -27,6 +27,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/ops/tokens"
 	"quillmesh.dev/quillmesh/internal/ops/watch"
 	"quillmesh.dev/quillmesh/internal/problem"
+	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 // fakeNode is one site with no peers, for testing what the API itself does. It keeps every
@@ -323,6 +324,8 @@ func (n *fakeNode) Broadcast(message []byte) {
 // incomplete, and a server that starts then is told nothing, as if its disk were empty.
 type fakePolicy struct{ *fakeNode }
 
+func (n *fakeNode) Format() wire.Format { return wire.NewestFormat }
+
 func (n *fakeNode) Policy() Policy { return fakePolicy{n} }
 
 func (l fakePolicy) Revoke(ctx context.Context, r auth.Revocation) (seen bool, err error) {
@@ -347,6 +350,11 @@ func (l fakePolicy) RevokedSinceVersion01(name string) bool {
 }
 
 func (l fakePolicy) Version(policy.Subject) string { return "0" }
+
+// Matter finds every one, with nobody on its team.
+func (l fakePolicy) Matter(string) (*policy.MatterState, error) {
+	return &policy.MatterState{Version: "1"}, nil
+}
 
 func (l fakePolicy) Access() *access.Table { return &l.access }
 

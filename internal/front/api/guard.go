@@ -126,12 +126,20 @@ func (who caller) permit(needs right, doc string) error {
 	return &documentDenied{doc}
 }
 
+// permitMatter says the same of a matter that does not exist, so that nobody finds one by trying names.
+func (who caller) permitMatter(id string) error {
+	if id == "" || who.credential == nil || who.access.SeesMatter(who.grant(), id) {
+		return nil
+	}
+	return problem.New(problem.Forbidden, "this credential does not allow that for this matter: ask an administrator")
+}
+
 // onlySuggests reports whether the caller may propose changes to a document, but make none.
 func (who caller) onlySuggests(doc string) bool {
 	return who.decide(toChangeText, doc) == access.OnlySuggests
 }
 
-// readable gives the documents that the caller sees.
+// readable gives the documents that the caller sees, and perhaps some in restricted matters: ask about each.
 func (who caller) readable() access.Reach {
 	if who.credential == nil {
 		return access.Everything
@@ -151,6 +159,14 @@ func (d *documentDenied) Unwrap() error {
 // sees reports whether the caller may know of a document. The router asks for a route with {doc}.
 // A handler must ask for every other document that its answer names or counts.
 func (who caller) sees(doc string) bool { return who.permit(toRead, doc) == nil }
+
+// grant is nil without security.
+func (who caller) grant() *auth.Grant {
+	if who.credential == nil {
+		return nil
+	}
+	return &who.credential.Grant
+}
 
 // name is empty without security.
 func (who caller) name() string {
@@ -200,7 +216,7 @@ func (who caller) author(t editTerms) (docs.Author, error) {
 	return docs.Author{Name: actor.Name, Agent: t.Tokens > 0 || namesCall}, nil
 }
 
-var meParameters = []parameter{{"doc", "string", "a document, for may_edit"}}
+var meParameters = []parameter{{"doc", "string", "a document, for may_edit and suggest_only"}}
 
 // actor says who does something. Without security, that is whoever the request names.
 func (who caller) actor(named string) (docs.Author, error) {
@@ -225,7 +241,7 @@ type meAnswer struct {
 	Groups   []string `json:"groups,omitempty"`
 	MayEdit  *bool    `json:"may_edit,omitzero" jsonschema:"the document in the query"`
 
-	SuggestOnly bool `json:"suggest_only,omitzero" jsonschema:"the credential may suggest and comment, and not change the text"`
+	SuggestOnly bool `json:"suggest_only,omitzero" jsonschema:"the credential may suggest and comment, and not change the text, of any document or of the one in the query"`
 }
 
 func (s *server) me(c *call) error {
@@ -236,6 +252,7 @@ func (s *server) me(c *call) error {
 	}
 	if doc := c.query().Get("doc"); doc != "" {
 		answer.MayEdit = new(c.who.permit(toEdit, doc) == nil)
+		answer.SuggestOnly = answer.SuggestOnly || c.who.onlySuggests(doc)
 	}
 	return c.reply(answer)
 }

@@ -149,6 +149,11 @@ var endpoints = []endpoint{
 	{"GET /v1/pool/usage", "", "", "ream"},
 	{"GET /v1/pool/limit", "", "", "ream"},
 	{"PUT /v1/pool/limit", "", `{"limit":5000}`, "m"},
+	{"GET /v1/matters", "", "", "ream"},
+	{"GET /v1/matters/{id}", "", "", "ream"},
+	{"PUT /v1/matters/{id}", "", `{"title":"Sale"}`, "m"},
+	{"GET /v1/docs/{doc}/matter", "", "", "ream"},
+	{"PUT /v1/docs/{doc}/matter", "", `{"matter":"sale"}`, "m"},
 	{"GET /v1/docs/{doc}/shares", "", "", "ream"},
 	{"PUT /v1/docs/{doc}/shares/{id}", "", `{"name":"nobody","role":"reader"}`, "em"},
 	{"DELETE /v1/docs/{doc}/shares/{id}", "", "", "em"},
@@ -241,7 +246,7 @@ func TestEveryEndpointAgainstEveryCredential(t *testing.T) {
 				refusal = 0
 			}
 			try(string(role), r.as(letter, role, "*"), letter, cost, refusal)
-			if strings.Contains(e.pattern, "{doc}") {
+			if strings.Contains(e.pattern, "{doc}") && !namesEveryDoc(e.pattern) {
 				try(string(role)+" of this document", r.as(letter, role, "contract"), letter, cost, refusal)
 			}
 			if strings.Contains(e.pattern, "{doc}") || e.may == "m" || namesEveryDoc(e.pattern) {

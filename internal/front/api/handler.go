@@ -71,7 +71,7 @@ func (s *server) handler(route route) http.HandlerFunc {
 			}
 		}
 		if c.who.credential != nil && (c.changes || route.needs.shutsOthersOut()) {
-			c.r = c.r.WithContext(access.WithCaller(c.r.Context(), access.CallerOf(c.who.credential)))
+			c.r = c.r.WithContext(access.WithCaller(c.r.Context(), c.asAdmitted()))
 		}
 		c.out = guardedWriter{ResponseWriter: c.w, call: c, harmless: route.needs.shutsOut} // A caller may shut out itself.
 		c.w = &c.out

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/identity/access"
 	"quillmesh.dev/quillmesh/internal/identity/auth"
 	"quillmesh.dev/quillmesh/internal/ops/tokens"
 	"quillmesh.dev/quillmesh/internal/problem"
@@ -145,6 +146,9 @@ func (s *server) holds(c *call) error {
 	}
 	answer := holdsAnswer{Next: page.Next, Stale: page.Stale}
 	for _, h := range page.Holds {
+		if c.who.decide(toAccount, h.Doc) != access.Allowed {
+			continue
+		}
 		answer.Holds = append(answer.Holds, listedHold{h.Doc, h.ID, h.Holder.Name, h.Holder.Credential, h.Handle, h.Tokens, h.Expires.UTC(), h.Day.UTC(), h.Model})
 	}
 	return c.reply(answer)

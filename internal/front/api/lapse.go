@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/service"
+	"quillmesh.dev/quillmesh/internal/identity/access"
+	"quillmesh.dev/quillmesh/internal/ops/dispatch"
 )
 
 // A caller's right is checked when the headers arrive, again after the body, and before every piece of the answer.
@@ -19,7 +21,7 @@ func (c *call) lapse() error {
 	if c.who.credential == nil || c.needs.open() {
 		return nil
 	}
-	return cmp.Or(c.who.credential.Valid(), c.who.permit(c.needs, c.doc))
+	return cmp.Or(c.who.credential.Valid(), c.who.permit(c.needs, c.doc), c.who.permitMatter(c.matter))
 }
 
 func (c *call) lapsed() bool { return c.lapse() != nil }
@@ -34,6 +36,33 @@ func (s *server) authorize(c *call) error {
 	}
 	err := s.policy.AwaitCurrent(c.r.Context())
 	return cmp.Or(c.lapse(), err)
+}
+
+// asAdmitted describes the caller to a replica, which refuses the change if less is left of the right than there is now.
+func (c *call) asAdmitted() *access.Caller {
+	by := access.CallerOf(c.who.credential)
+	by.OnlySuggests = !c.needs.ChangesText && c.doc != "" && c.who.onlySuggests(c.doc)
+	by.Administers = c.needs.Administers && c.who.isAdministrator()
+	return by
+}
+
+// suggesting is the call's request, for a part of it that a suggester may make.
+func (c *call) suggesting() *dispatch.Request {
+	by := access.CallerIn(c.req.Context)
+	if by == nil {
+		return &c.req
+	}
+	suggester := *by
+	suggester.OnlySuggests = true
+	return c.req.Part(access.WithCaller(c.req.Context, &suggester))
+}
+
+// awaitCurrentPolicy is for what the list binds whether or not security is on.
+func (s *server) awaitCurrentPolicy(c *call) error {
+	if s.policy.Current() {
+		return nil
+	}
+	return s.policy.AwaitCurrent(c.r.Context())
 }
 
 // lastWords is how long a client whose credential is revoked has to read its refusal.

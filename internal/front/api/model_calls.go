@@ -1,17 +1,21 @@
 package api
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"net/http"
 	"strings"
 	"time"
+	"unicode"
+	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/front/conns"
 	"quillmesh.dev/quillmesh/internal/front/gateway"
 	"quillmesh.dev/quillmesh/internal/identity/auth"
 	"quillmesh.dev/quillmesh/internal/ops/tokens"
 	"quillmesh.dev/quillmesh/internal/problem"
+	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 // providersOwn stands for a body that the provider's own reference describes.
@@ -31,6 +35,10 @@ func (s *server) callModel(dialect *gateway.Dialect) func(*call) error {
 		if err := s.readBody(c, &b, maxEditBody); err != nil {
 			return err
 		}
+		onBehalfOf, err := s.onBehalfOf(c)
+		if err = cmp.Or(err, s.checkProvider(c, dialect.Name)); err != nil {
+			return err
+		}
 		if !conns.MayStay(c.r.Context()) {
 			return errNoRoomToStay
 		}
@@ -46,9 +54,39 @@ func (s *server) callModel(dialect *gateway.Dialect) func(*call) error {
 		}
 		return s.gateway.Serve(c.w, gateway.Request{
 			Context: c.r.Context(), Dialect: dialect, Doc: c.doc, Owner: c.who.name(), Holder: holder, Bound: c.who.holdBound(),
-			Header: c.r.Header, Body: b.bytes, BodyRead: release, Lapsed: c.lapsed,
+			For: onBehalfOf, Header: c.r.Header, Body: b.bytes, BodyRead: release, Lapsed: c.lapsed,
 		})
 	}
+}
+
+// maxFor has room for a name and no more, since the ledger outlasts an erasure.
+const maxFor = 64
+
+var forParameter = parameter{"Quillmesh-For", header, "the person on whose behalf the call is made, for the ledger"}
+
+func (s *server) onBehalfOf(c *call) (string, error) {
+	names := c.r.Header.Values(forParameter.name)
+	name := first(names)
+	if len(names) > 1 || len(name) > maxFor || !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl) {
+		return "", problem.New(problem.BadRequest, "%s must be given once, as a name of up to %d bytes of UTF-8", forParameter.name, maxFor)
+	}
+	if off := s.node.Format().Require(wire.ChargeDetails); name != "" && off != nil {
+		return "", off
+	}
+	return name, nil
+}
+
+// checkProvider wants a current list even without security, since what a provider has heard cannot be taken back.
+func (s *server) checkProvider(c *call, provider string) error {
+	if s.node.Format().Has(wire.Matters) {
+		if err := s.awaitCurrentPolicy(c); err != nil {
+			return err
+		}
+	}
+	if !s.policy.Access().AllowsProvider(c.doc, provider) {
+		return problem.New(problem.ProviderBarred, "this document's matter does not allow %s: call a provider that it does, or ask an administrator", provider)
+	}
+	return nil
 }
 
 // agentNamedBy is for a node without security, where an SDK's key is the agent's name.

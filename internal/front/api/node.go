@@ -6,6 +6,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/node/memory"
+	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 // Node is what the API reads of a node itself. All else is an operation.
@@ -16,6 +17,7 @@ type Node interface {
 	Ready() bool
 	CaughtUp() bool
 	Period() time.Duration
+	Format() wire.Format
 	Status(ctx context.Context) node.Status
 	Owner(doc string) node.Owner
 

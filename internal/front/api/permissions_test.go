@@ -24,7 +24,7 @@ type standing struct {
 	share       auth.Role
 	wall        []string
 	byGroup     bool
-	// What the role may then do: routes about this document that read, change or share it, those for its administrator, and those about every document.
+	// What the role may then do: routes about this document that read, change or share it, those for its administrator, those about every document, and the one that shows the matter "contract".
 	allows string
 }
 
@@ -32,15 +32,15 @@ var (
 	everything, elsewhere = []string{"*"}, []string{"contrac", "contract-*"}
 
 	standings = []standing{
-		{title: "scope `*`", docs: everything, allows: "read change share administer every"},
-		{title: "in scope", docs: []string{"contr*"}, allows: "read change share administer"},
+		{title: "scope `*`", docs: everything, allows: "read change share administer every matter"},
+		{title: "in scope", docs: []string{"contr*"}, allows: "read change share administer matter"},
 		{title: "out of scope", docs: elsewhere},
 		{title: "in scope to read", docs: elsewhere, reads: []string{"contract"}, allows: "read"},
 		{title: "shared to read", docs: elsewhere, share: auth.Reader, allows: "read"},
 		{title: "group shared to edit", docs: elsewhere, share: auth.Editor, byGroup: true, allows: "read change"},
-		{title: "`*`, shared, name walled", docs: everything, share: auth.Editor, wall: []string{"contract"}},
+		{title: "`*`, shared, name walled", docs: everything, share: auth.Editor, wall: []string{"contract"}, allows: "matter"},
 		{title: "`*`, shared, group walled", docs: everything, share: auth.Editor, wall: []string{"x", "con*"}, byGroup: true},
-		{title: "`*`, walled from another", docs: everything, wall: elsewhere, allows: "read change share administer"},
+		{title: "`*`, walled from another", docs: everything, wall: elsewhere, allows: "read change share administer matter"},
 	}
 	roleLetters = map[auth.Role]string{auth.Reader: "r", auth.Editor: "e", auth.Agent: "a", auth.Administrator: "m"}
 )
@@ -63,6 +63,10 @@ func (r *secureRig) standIn(name string, role auth.Role, s standing) (header str
 // kindOf goes by the path and by the roles in endpoints, not by the router's rights, which it is there to check.
 func kindOf(pattern, may string) string {
 	switch aboutDoc := strings.Contains(pattern, "{doc}"); {
+	case namesEveryDoc(pattern):
+		return "every"
+	case pattern == "GET /v1/matters/{id}":
+		return "matter"
 	case aboutDoc && strings.Contains(pattern, "/shares/"):
 		return "share"
 	case aboutDoc && may == "m":
@@ -71,7 +75,7 @@ func kindOf(pattern, may string) string {
 		return "read"
 	case aboutDoc:
 		return "change"
-	case may == "m" || namesEveryDoc(pattern):
+	case may == "m":
 		return "every"
 	}
 	return ""
@@ -79,7 +83,7 @@ func kindOf(pattern, may string) string {
 
 // The list of holds keeps to the caller's scope, as that of documents does.
 func namesEveryDoc(pattern string) bool {
-	return strings.HasPrefix(pattern, "GET /v1/pool/") && pattern != "GET /v1/pool/holds" && pattern != "GET /v1/pool/limit"
+	return pattern == "PUT /v1/docs/{doc}/matter" || strings.HasPrefix(pattern, "GET /v1/pool/") && pattern != "GET /v1/pool/holds" && pattern != "GET /v1/pool/limit"
 }
 
 // TestEveryRouteAgainstEveryRoleScopeAndWall takes its rows from the router, so a new route cannot be left out.
@@ -145,7 +149,7 @@ func (r *secureRig) isLetIn(e endpoint, role auth.Role, s standing, name, header
 		r.Errorf("%s, %s, %s: status %d: %.200s", e.pattern, role, s.title, a.StatusCode, a.body)
 	}
 	isList := strings.HasPrefix(e.pattern, "GET /v1/")
-	if got && isList && s.allows == "" && strings.Contains(a.body, `"contract"`) {
+	if got && isList && !strings.Contains(s.allows, "read") && kind != "matter" && strings.Contains(a.body, `"contract"`) {
 		r.Errorf("%s, %s, %s: the answer names the document: %.200s", e.pattern, role, s.title, a.body)
 	}
 	if got && e.pattern == "POST /v1/edits" && strings.Contains(a.body, `"status":403`) == strings.Contains(s.allows, "change") {

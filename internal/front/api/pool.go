@@ -10,6 +10,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/setting"
 	"quillmesh.dev/quillmesh/internal/ops/admin"
+	"quillmesh.dev/quillmesh/internal/ops/spend"
 	"quillmesh.dev/quillmesh/internal/ops/tokens"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
@@ -65,6 +66,16 @@ type chargeAnswer struct {
 	Tokens int64  `json:"tokens"`
 	Call   string `json:"call,omitzero" jsonschema:"the ID of the model call that this pays for; id is the same if it led to no edit"`
 	Model  string `json:"model,omitzero"`
+
+	Time   time.Time `json:"time,omitzero" jsonschema:"of the edit, or of the model call's hold; absent from before format 13"`
+	Matter string    `json:"matter,omitzero" jsonschema:"that the document was in at that time"`
+	For    string    `json:"for,omitzero" jsonschema:"the model call's header Quillmesh-For"`
+
+	Input      int64 `json:"input,omitzero" jsonschema:"a model call has this and the next four, which add up to tokens"`
+	CacheRead  int64 `json:"cache_read,omitzero"`
+	CacheWrite int64 `json:"cache_write,omitzero"`
+	Output     int64 `json:"output,omitzero"`
+	Unknown    int64 `json:"unknown,omitzero" jsonschema:"charged without a usage from the provider"`
 }
 
 var ledgerParameters = append(slices.Clone(dayParameters), freshParameter, endMarkParameter)
@@ -90,20 +101,44 @@ func (c *call) streamLedger(overruns bool) error {
 func (c *call) writeLedger(q tokens.LedgerQuery, to io.Writer) error {
 	w := bufio.NewWriterSize(to, textPiece)
 	q.Visit = func(charge tokens.Charge) error {
-		b := appendQuoted(append(w.AvailableBuffer(), `{"doc":`...), charge.Doc)
-		b = appendQuoted(append(b, `,"id":`...), charge.ID)
-		b = strconv.AppendInt(append(b, `,"tokens":`...), charge.Tokens, 10)
-		if charge.Call != "" {
-			b = appendQuoted(append(b, `,"call":`...), charge.Call)
-			b = appendQuoted(append(b, `,"model":`...), charge.Model)
+		if c.who.access.HidesCharge(c.who.grant(), charge.Doc, charge.Matter) {
+			return nil
 		}
-		_, err := w.Write(append(b, "}\n"...))
+		_, err := w.Write(appendCharge(w.AvailableBuffer(), charge))
 		return err
 	}
 	if _, err := tokens.ChargesOp.Do(&c.req, q); err != nil {
 		return err
 	}
 	return w.Flush()
+}
+
+func appendCharge(b []byte, charge tokens.Charge) []byte {
+	text := func(field, value string) { b = appendQuoted(append(b, field...), value) }
+	number := func(field string, value int64) { b = strconv.AppendInt(append(b, field...), value, 10) }
+	text(`{"doc":`, charge.Doc)
+	text(`,"id":`, charge.ID)
+	number(`,"tokens":`, charge.Tokens)
+	if charge.Call != "" {
+		text(`,"call":`, charge.Call)
+		text(`,"model":`, charge.Model)
+		split := spend.SplitOf(charge.Tokens, charge.Counts)
+		number(`,"input":`, split.Input)
+		number(`,"cache_read":`, split.CacheRead)
+		number(`,"cache_write":`, split.CacheWrite)
+		number(`,"output":`, split.Output)
+		number(`,"unknown":`, split.Unknown)
+	}
+	if charge.UnixMS != 0 {
+		b = append(time.UnixMilli(charge.UnixMS).UTC().AppendFormat(append(b, `,"time":"`...), time.RFC3339Nano), '"')
+	}
+	if charge.Matter != "" {
+		text(`,"matter":`, charge.Matter)
+	}
+	if charge.For != "" {
+		text(`,"for":`, charge.For)
+	}
+	return append(b, "}\n"...)
 }
 
 type limitRequest struct {

@@ -23,6 +23,7 @@ type Policy interface {
 	Revocations() []auth.Revocation
 	Access() *access.Table
 	Version(policy.Subject) string
+	Matter(id string) (*policy.MatterState, error)
 	Complete() bool
 	Current() bool
 	AwaitCurrent(context.Context) error

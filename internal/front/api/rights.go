@@ -26,6 +26,7 @@ var (
 
 	toNothing    = right{anyone: true}
 	toRead       = right{Need: access.Need{Roles: auth.Roles}}
+	toAccount    = right{Need: access.Need{Roles: auth.Roles, Administers: true}}
 	toWatch      = right{Need: toRead.Need, tokenURLs: true}
 	toObserve    = right{Need: toRead.Need, early: true}
 	toSignOut    = right{Need: toRead.Need, shutsOut: true}
@@ -39,10 +40,11 @@ var (
 	toShare      = right{Need: access.Need{Roles: people, OwnScope: true, ChangesText: true}} // A share lets someone else change it.
 	toUnshare    = right{Need: toShare.Need, shutsOut: true}
 	toReserve    = right{Need: access.Need{Roles: spenders}}
-	toSetBudget  = right{Need: access.Need{Roles: administrators}}
+	toRelease    = right{Need: access.Need{Roles: spenders, Administers: true}}
+	toSetBudget  = right{Need: access.Need{Roles: administrators, Administers: true}}
 	toRestore    = right{Need: access.Need{Roles: administrators}}
-	toErase      = right{Need: access.Need{Roles: administrators}}
-	toAdminister = right{Need: access.Need{Roles: administrators, EveryDoc: true}}
+	toErase      = right{Need: access.Need{Roles: administrators, Administers: true}}
+	toAdminister = right{Need: access.Need{Roles: administrators, EveryDoc: true, Administers: true}}
 	toShutOut    = right{Need: toAdminister.Need, shutsOut: true}
 	toRepair     = right{Need: toAdminister.Need, early: true, risky: true}
 )

@@ -42,6 +42,7 @@ func (s *server) features() []feature {
 		{"Erasing and legal holds", s.erasingRoutes()},
 		{"Model calls", s.modelRoutes()},
 		{"Budgets and the pool", s.poolRoutes()},
+		{"Matters", s.matterRoutes()},
 		{"Shares, walls and sign-on", s.accessRoutes()},
 		{"The cluster", s.clusterRoutes()},
 		{"Backups", s.backupRoutes()},

@@ -7,6 +7,6 @@ func (s *server) agentRoutes() []route {
 		{"GET /v1/docs/{doc}/clause", toRead, opens, byAnswer, s.clause, "readClause", "Read a clause with its numbers, notes, comments and pending changes", clauseParameters, nil, clauseAnswer{}},
 		{"POST /v1/docs/{doc}/replace", toEdit, unaudited, unmarked, s.replace, "replace", "Edit by quotation, exactly once", nil, replaceRequest{}, ackAnswer{}},
 		{"POST /v1/docs/{doc}/reservations", toReserve, unaudited, unmarked, s.reserve, "reserve", "Hold tokens for a coming edit", nil, reserveRequest{}, reserveAnswer{}},
-		{"DELETE /v1/docs/{doc}/reservations/{reservation}", toReserve, unaudited, unmarked, s.releaseHold, "release", "Return a hold to the pool", nil, nil, nil},
+		{"DELETE /v1/docs/{doc}/reservations/{reservation}", toRelease, unaudited, unmarked, s.releaseHold, "release", "Return a hold to the pool", nil, nil, nil},
 	}
 }

@@ -2,10 +2,10 @@ package api
 
 func (s *server) poolRoutes() []route {
 	return []route{
-		{"GET /v1/docs/{doc}/budget", toRead, unaudited, bySite, s.budget, "budget", "Show a document's budget, and how much of it is used today", budgetParameters, nil, budgetAnswer{}},
+		{"GET /v1/docs/{doc}/budget", toAccount, unaudited, bySite, s.budget, "budget", "Show a document's budget, and how much of it is used today", budgetParameters, nil, budgetAnswer{}},
 		{"PUT /v1/docs/{doc}/budget", toSetBudget, "set_budget", unmarked, s.setBudget, "setBudget", "Cap a day's tokens for a document, and for each agent in it", fenceParameters, budgetLimits{}, budgetLimits{}},
-		{"GET /v1/docs/{doc}/spend", toRead, unaudited, bySite, s.spend, "documentSpend", "Add up a document's charges by day, agent and model", spendParameters, nil, spendAnswer{}},
-		{"GET /v1/pool/spend", toReadAll, unaudited, bySite, s.spend, "spend", "Add up the charges by day, document, agent and model", spendParameters, nil, spendAnswer{}},
+		{"GET /v1/docs/{doc}/spend", toAccount, unaudited, bySite, s.spend, "documentSpend", "Add up a document's charges by day, agent and model", spendParameters, nil, spendAnswer{}},
+		{"GET /v1/pool/spend", toRead, unaudited, bySite, s.spend, "spend", "Add up the charges by day, document, agent and model", spendParameters, nil, spendAnswer{}},
 		{"GET /v1/pool", toRead, unaudited, byAnswer, s.pool, "pool", "Show one day of the pool", dayParameters, nil, poolAnswer{}},
 		{"GET /v1/pool/charges", toReadAll, "export_ledger", bySite, s.charges, "charges", "Stream one day's ledger", ledgerParameters, nil, ledgerMedia},
 		{"GET /v1/pool/overruns", toReadAll, "export_ledger", bySite, s.overruns, "overruns", "Stream what one day's model calls cost beyond its ledger", ledgerParameters, nil, ledgerMedia},

@@ -11,7 +11,6 @@ import (
 	"quillmesh.dev/quillmesh/internal/identity/auth"
 	"quillmesh.dev/quillmesh/internal/node/policy"
 	"quillmesh.dev/quillmesh/internal/ops/admin"
-	"quillmesh.dev/quillmesh/internal/ops/docs"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
@@ -35,7 +34,7 @@ var errWallsUnderWay = problem.New(problem.Overloaded, "too many walls are being
 type shareRequest struct {
 	Name  string    `json:"name,omitzero" jsonschema:"a person or an agent"`
 	Group string    `json:"group,omitzero" jsonschema:"or a group"`
-	Role  auth.Role `json:"role" jsonschema:"reader or editor; it never raises the role of a credential"`
+	Role  auth.Role `json:"role" jsonschema:"reader, suggester or editor; it never raises the role of a credential"`
 }
 
 type wallRequest struct {
@@ -78,7 +77,7 @@ func (s *server) share(c *call) error {
 	if err := s.decode(c, &request); err != nil {
 		return err
 	}
-	rule := access.Rule{ID: c.r.PathValue("id"), Doc: c.doc, Role: request.Role}
+	rule := access.Rule{ID: c.r.PathValue("id"), Doc: c.doc, Role: request.Role, Filing: s.policy.Access().FilingOf(c.doc)}
 	if name := strings.TrimSpace(request.Name); name != "" {
 		rule.Names = []string{name}
 	}
@@ -86,7 +85,7 @@ func (s *server) share(c *call) error {
 		rule.Groups = []string{request.Group}
 	}
 	// A share of a free name would give away whatever is later filed under it.
-	if _, err := docs.ReadOp.Do(&c.req, docs.Read{Doc: c.doc, Range: &docs.Range{}}); err != nil {
+	if err := c.checkExists(); err != nil {
 		return err
 	}
 	rule, err := s.spelledAsKnown(rule)
@@ -231,8 +230,9 @@ var rulesParameters = slices.Concat(listParameters, []parameter{freshParameter, 
 func (s *server) listRules(c *call) (page []access.Change, next string, err error) {
 	q := c.query()
 	if q.Has("id") {
+		hasEnded := func(r access.Change) bool { return r.Lifts || r.Filing != s.policy.Access().FilingOf(c.doc) }
 		c.setETag(s.policy.Version(policy.RuleSubject(c.doc, q.Get("id"))))
-		return slices.DeleteFunc(s.rulesUnder(c.doc, q.Get("id")), func(r access.Change) bool { return r.Lifts }), "", q.err
+		return slices.DeleteFunc(s.rulesUnder(c.doc, q.Get("id")), hasEnded), "", q.err
 	}
 	page, next = s.policy.Access().List(c.doc, q.Get("after"), q.pageSize())
 	return page, next, q.err

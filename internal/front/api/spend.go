@@ -26,9 +26,10 @@ const (
 
 var spendParameters = slices.Concat(dayParameters, listParameters, []parameter{
 	{"days", "integer", "how many days, ending with that one; at most 400, and 1 if absent"},
-	{"by", "string", "what tells a day's rows apart: some of doc, agent and model, with commas between them, or just day; all three if absent"},
+	{"by", "string", "what tells a day's rows apart: some of doc, agent, model, matter and for, with commas between them, or just day; the first three if absent"},
 	{"agent", "string", "only this agent's charges"},
 	{"model", "string", "only this model's charges"},
+	{"matter", "string", "only what was charged in this matter; its team may ask"},
 	{"format", "string", "csv gives every row as text/csv, and no pages"},
 	endMarkParameter,
 	freshParameter,
@@ -46,8 +47,12 @@ func (s *server) spend(c *call) error {
 	q := c.query()
 	days, format := q.number("days", 1, 1, keptDays), q.Get("format")
 	query := tokens.SpendQuery{
-		Query: spend.Query{After: q.Get("after"), Limit: q.pageSize()},
-		Only:  spend.Key{Doc: c.doc, Agent: q.Get("agent"), Model: q.Get("model")}, Secure: s.Verifier != nil, Caller: c.who.name(),
+		Query:  spend.Query{After: q.Get("after"), Limit: q.pageSize()},
+		Only:   spend.Key{Doc: c.doc, Agent: q.Get("agent"), Model: q.Get("model"), Matter: q.Get("matter")},
+		Secure: s.Verifier != nil, Caller: c.who.name(), Reader: c.who.grant(),
+	}
+	if err := c.checkSpendOf(query.Only.Matter); err != nil {
+		return err
 	}
 	if format != "" && format != "csv" && format != "json" {
 		q.refuse("format must be json or csv")
@@ -79,6 +84,18 @@ func (s *server) spend(c *call) error {
 		return err
 	}
 	return c.reply(spendAnswer{page.Rows, page.Next, query.Days, c.stale()})
+}
+
+// checkSpendOf lets a matter's team ask about that. All else that is about no one document needs a right to every one.
+func (c *call) checkSpendOf(matter string) error {
+	g := c.who.grant()
+	if g == nil {
+		return nil
+	}
+	if c.matter = matter; c.doc == "" && (matter == "" || c.who.access.RoleOn(matter, g.Name, g.Groups) == "") {
+		c.needs = toReadAll
+	}
+	return c.lapse()
 }
 
 func (c *call) writeSpendCSV(query tokens.SpendQuery) error {

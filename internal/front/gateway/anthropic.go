@@ -243,6 +243,7 @@ func (m *anthropicMeter) reading() reading {
 	read := reading{worked: m.worked, answered: m.answered, thoughts: m.thoughts, onlyReasoning: len(m.thoughts) > 0 && !m.answered}
 	if m.counted && m.ended && max(m.input, m.cacheWrite, m.cacheRead) <= maxTokens {
 		read.count(m.input+m.cacheWrite+m.cacheRead, m.output, 0)
+		read.cached = cached{Read: m.cacheRead, Write: m.cacheWrite}
 	}
 	return read
 }

@@ -103,6 +103,7 @@ type Request struct {
 	Owner   string // the credential's name, or empty without security
 	Holder  tokens.Holder
 	Bound   *tokens.HoldBound // nil for none
+	For     string            // on whose behalf it is made, if the agent says
 	Header  http.Header
 	Body    []byte
 	// BodyRead is called once Body is no longer needed.
@@ -178,7 +179,7 @@ func (g *Gateway) Serve(w http.ResponseWriter, request Request) (err error) {
 	}
 
 	id, number := g.register.newCall(c.Holder.Name)
-	c.number, c.debt = number, tokens.ModelCall{Doc: c.Doc, ID: id, Owner: c.Owner, Holder: c.Holder, Bound: c.Bound, Model: c.model}
+	c.number, c.debt = number, tokens.ModelCall{Doc: c.Doc, ID: id, Owner: c.Owner, Holder: c.Holder, Bound: c.Bound, Model: c.model, OnBehalfOf: c.For}
 	reservation, err := g.pool.OweCall(g.life, c.debt, c.tokens(), lease)
 	if err != nil {
 		refusal := c.withSize(err)
@@ -327,10 +328,14 @@ func (c *call) end(read reading) {
 	if usage := read.input + read.output; usage > c.tokens() {
 		slog.Warn("a provider reported more tokens than were held", "call", c.debt.ID, "doc", c.Doc, "model", c.model, "held", c.tokens(), "reported", usage)
 	}
+	debt := c.debt
+	if o.name == reported {
+		debt.Counts = read.counts()
+	}
 	saved := make(chan struct{})
 	go func() {
 		defer c.done()
-		c.report(o.tokens)
+		c.report(debt, o.tokens)
 		close(saved)
 	}()
 	select {
@@ -340,10 +345,10 @@ func (c *call) end(read reading) {
 }
 
 // report tries until the hold must have been charged in full.
-func (c *call) report(tokens int64) {
+func (c *call) report(debt tokens.ModelCall, cost int64) {
 	ctx, cancel := context.WithTimeout(c.life, lease+renewEvery)
 	defer cancel()
-	for c.pool.ReportCall(ctx, c.debt, tokens, editWithin) != nil {
+	for c.pool.ReportCall(ctx, debt, cost, editWithin) != nil {
 		select {
 		case <-time.After(time.Second / 2):
 		case <-ctx.Done():

@@ -146,9 +146,10 @@ func (m *openAIMeter) take(data []byte) (onlyUsage bool) {
 			Finish  any            `json:"finish_reason"`
 		} `json:"choices"`
 		Usage *struct {
-			Prompt     *int64 `json:"prompt_tokens"`
-			Completion *int64 `json:"completion_tokens"`
-			Total      int64  `json:"total_tokens"`
+			Prompt     *int64         `json:"prompt_tokens"`
+			Completion *int64         `json:"completion_tokens"`
+			Total      int64          `json:"total_tokens"`
+			OfInput    jsontext.Value `json:"prompt_tokens_details"`
 			Details    struct {
 				Reasoning int64 `json:"reasoning_tokens"`
 			} `json:"completion_tokens_details"`
@@ -169,6 +170,7 @@ func (m *openAIMeter) take(data []byte) (onlyUsage bool) {
 		return false
 	}
 	m.read.count(*usage.Prompt, *usage.Completion, usage.Total)
+	m.read.cached = cachedIn(usage.OfInput)
 	m.read.onlyReasoning = usage.Details.Reasoning == *usage.Completion
 	m.ended = len(answer.Choices) == 0 || m.unfinished <= 0
 	return len(answer.Choices) == 0

@@ -11,6 +11,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
+	"quillmesh.dev/quillmesh/internal/ops/tokens"
 )
 
 // A reading is what an answer has shown so far. Meters only gather these facts, and price alone judges them.
@@ -18,12 +19,19 @@ type reading struct {
 	// counted is set once the provider has said its last word on the usage. Input includes cached tokens, and output those of reasoning.
 	counted       bool
 	input, output int64
-	worked        bool // the model has begun some output, if only reasoning
-	answered      bool // it has shown words, or called a tool
-	turnedAway    bool // the provider gave an error by which it refuses a call
+	cached        cached // the part of the input
+	worked        bool   // the model has begun some output, if only reasoning
+	answered      bool   // it has shown words, or called a tool
+	turnedAway    bool   // the provider gave an error by which it refuses a call
 
 	thoughts      []thought // that the answer has
 	onlyReasoning bool      // all of the output was that
+}
+
+// cached is the tokens that a provider read from its cache, and those that it wrote there.
+type cached struct {
+	Read  int64 `json:"cached_tokens"`
+	Write int64 `json:"cache_write_tokens"`
 }
 
 // An outcome is what a call costs, and why.
@@ -51,6 +59,21 @@ func (r reading) price(held int64) outcome {
 		return outcome{refused, 0}
 	}
 	return outcome{unknown, held}
+}
+
+// counts add up to the usage, whatever a provider says of its cache.
+func (r reading) counts() tokens.Counts {
+	read := min(max(r.cached.Read, 0), r.input)
+	written := min(max(r.cached.Write, 0), r.input-read)
+	return tokens.Counts{Input: r.input - read - written, CacheRead: read, CacheWrite: written, Output: r.output}
+}
+
+// cachedIn reads OpenAI's details of the input. Those that cannot be read must not cost the call its usage.
+func cachedIn(details jsontext.Value) (c cached) {
+	if json.Unmarshal(details, &c, lenient) != nil {
+		return cached{}
+	}
+	return c
 }
 
 // hasUsage is false for the zeros that a proxy gives when it has no count: no call has no input, and no words come of no output.

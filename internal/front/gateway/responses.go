@@ -186,9 +186,10 @@ func (m *responsesMeter) whole(body []byte) {
 		Status string         `json:"status"`
 		Output jsontext.Value `json:"output"`
 		Usage  struct {
-			Input   *int64 `json:"input_tokens"`  // includes the cached tokens
-			Output  *int64 `json:"output_tokens"` // includes the reasoning tokens
-			Total   int64  `json:"total_tokens"`
+			Input   *int64         `json:"input_tokens"`  // includes the cached tokens
+			Output  *int64         `json:"output_tokens"` // includes the reasoning tokens
+			Total   int64          `json:"total_tokens"`
+			OfInput jsontext.Value `json:"input_tokens_details"`
 			Details struct {
 				Reasoning int64 `json:"reasoning_tokens"`
 			} `json:"output_tokens_details"`
@@ -204,6 +205,7 @@ func (m *responsesMeter) whole(body []byte) {
 	usage, isRunning := response.Usage, response.Status == "queued" || response.Status == "in_progress"
 	if !isRunning && usage.Input != nil && usage.Output != nil {
 		m.read.count(*usage.Input, *usage.Output, usage.Total)
+		m.read.cached = cachedIn(usage.OfInput)
 		m.read.onlyReasoning = usage.Details.Reasoning == *usage.Output
 	}
 }

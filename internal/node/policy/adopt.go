@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"quillmesh.dev/quillmesh/internal/identity/access"
 )
 
 // This file ends a dispute between two lineages (lineage.go), in one of two ways. Both need the other side's whole list.
@@ -37,7 +39,7 @@ func (r record) isShareOrLift() bool { return r.subject.rule != "" && !r.shutsOu
 // mayLetIn reports whether a record can let someone in, or change which records do.
 // All others are safe to take from any list.
 func (r record) mayLetIn() bool {
-	return r.isShareOrLift() || r.cutoff != nil || r.restore != "" || len(r.confirms) > 0
+	return r.isShareOrLift() || r.setting != nil || r.cutoff != nil || r.restore != "" || len(r.confirms) > 0
 }
 
 // takeFrom takes what it may of the records in a peer's answer, and reports whether it has held any back.
@@ -50,7 +52,7 @@ func (l *List) takeFrom(a answer, records []record) (isHeld bool) {
 	l.add(slices.DeleteFunc(slices.Clone(records), record.mayLetIn)...)
 	w := l.wanted
 	switch {
-	case w == nil || a.asked <= w.since || !slices.Equal(w.restores, a.lineage.restores):
+	case w == nil || a.isPartial || a.asked <= w.since || !slices.Equal(w.restores, a.lineage.restores):
 		return true
 	case w.purpose == toMerge:
 		defer l.countGivenUp(records)()
@@ -65,12 +67,13 @@ func (l *List) takeFrom(a answer, records []record) (isHeld bool) {
 	return false
 }
 
-// adopt puts another list's shares, lifts, cutoffs and restores in the place of this one's. What shuts out stays.
+// adopt puts another list's shares, lifts, settings, cutoffs and restores in the place of this one's. What shuts out stays.
 func (l *List) adopt(theirs []record) {
 	next, added := newList(Config{}), []record(nil)
 	for _, r := range theirs {
 		if !r.spent() && next.take(r) && !l.records.has(r) {
-			l.unsaved[r.digest], added = r, append(added, r)
+			l.noteUnsaved(r)
+			added = append(added, r)
 		}
 	}
 	givenUp := 0
@@ -82,9 +85,15 @@ func (l *List) adopt(theirs []record) {
 			l.undeleted, givenUp = append(l.undeleted, r), givenUp+1
 		}
 	}
+	for checksum := range l.records.settings.all {
+		if !next.records.settings.has(checksum) {
+			delete(l.unsavedSettings, checksum)
+			l.undeleted, givenUp = append(l.undeleted, record{setting: new(access.SettingChange), digest: settingDigest(checksum)}), givenUp+1
+		}
+	}
 	if givenUp > 0 {
 		slog.Warn("this disk is from before a restore, or from one that was given up: "+
-			"its shares, and its liftings of walls, give way to the cluster's", "records", givenUp)
+			"its shares, matters, filings and liftings of walls give way to the cluster's", "records", givenUp)
 	}
 	l.records, l.cutoffs, l.revokedBy, l.growth = next.records, next.cutoffs, next.revokedBy, nil
 	l.restores.isConfirmed = next.restores.isConfirmed

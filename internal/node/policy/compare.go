@@ -23,12 +23,13 @@ var (
 
 // answer is a peer's last answer to a comparison.
 type answer struct {
-	asked    time.Duration // since the list was opened
-	standing Standing
-	started  time.Time // its process, at the latest
-	origin   origin
-	lineage  *lineage // nil from an earlier build
-	isHeld   bool     // it is of another lineage, so only what shuts out was taken
+	asked     time.Duration // since the list was opened
+	standing  Standing
+	started   time.Time // its process, at the latest
+	origin    origin
+	lineage   *lineage // nil from an earlier build
+	isPartial bool     // see setting_pages.go
+	isHeld    bool     // it is of another lineage, so only what shuts out was taken
 }
 
 // Complete reports whether the list has every record that was confirmed before this node started.
@@ -123,7 +124,7 @@ func (l *List) compare(hurried bool) {
 		} else if l.answers[peer.Name].isHeld {
 			covered = 0 // What was held back must be sent again.
 		}
-		l.config.Send(peer.Name, compareMessage(asked, known, covered))
+		l.config.Send(peer.Name, compareMessage(asked, known, l.settingsQueryFor(peer.Name), covered))
 	}
 }
 
@@ -133,30 +134,46 @@ type round struct {
 	asked time.Duration
 }
 
-func (l *List) hearCompare(from string, asked round, theirs summary, covered Stamp) {
+func (l *List) hearCompare(from string, asked round, theirs summary, settings settingsQuery, covered Stamp) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	records := l.lacking(theirs, covered)
-	if len(records) > longAnswer {
+	if l.readingFor[from] {
+		return
+	}
+	records, page, isPartial := l.lacking(theirs, settings, covered)
+	if len(records)+len(page) > longAnswer {
 		if time.Since(l.answeredAtLength[from]) < compareEvery {
 			return // The last is still on its way, and more would only slow it.
 		}
 		l.answeredAtLength[from] = time.Now()
 	}
 	l.answered[from] = time.Now()
-	l.config.Send(from, differenceMessage(asked, time.Since(l.opened), l.cluster().Standing, l.Stamp(), l.origin, l.lineage(), records))
+	answer := difference(asked, time.Since(l.opened), l.cluster().Standing, l.Stamp(), l.origin, l.lineage(), records)
+	if answer.Partial = isPartial; len(page) == 0 {
+		l.config.Send(from, differenceMessage(answer))
+		return
+	}
+	l.readingFor[from] = true
+	go l.sendWithSettings(from, answer, page)
 }
 
 // longAnswer is the records from which an answer to a comparison takes a link some time.
 const longAnswer = 1000
 
-// lacking returns every record that a peer may lack, and few others if it has been keeping up. The caller holds the lock.
-func (l *List) lacking(theirs summary, covered Stamp) []record {
-	added, known := l.growth.since(covered)
-	if known && len(added) <= l.records.countDifferingFrom(theirs) {
-		return added
+// lacking returns every record that a peer may lack, and few others if it has been keeping up.
+// Settings that must be read from the disk come as a page of checksums, which may be partial. The caller holds the lock.
+func (l *List) lacking(theirs summary, settings settingsQuery, covered Stamp) (records []record, page []uint64, isPartial bool) {
+	differing := l.records.countDifferingFrom(theirs)
+	if settings.sum != l.records.settings.sum {
+		differing += l.records.settings.count
 	}
-	return l.records.differingFrom(theirs)
+	for _, had := range []Stamp{theirs.stamp(settings.sum), covered} {
+		if added, known := l.growth.since(had); known && len(added) <= differing {
+			return added, nil, false
+		}
+	}
+	page, isPartial = l.records.settings.differingFrom(settings)
+	return l.records.differingFrom(theirs), page, isPartial
 }
 
 // vouchedFor names the peers whose lists may be current because of an answer from this node. The caller holds the lock.
@@ -176,6 +193,10 @@ func (l *List) hearDifference(from string, run uint64, a answer, theirs Stamp, r
 		a.asked = 0 // The records are only what an earlier process lacked.
 	}
 	if a.isHeld = l.takeFrom(a, records); run != l.run || a.asked <= l.adoptedAt {
+		return
+	}
+	if l.answeredInPart[from] = a.isPartial; a.isPartial && !a.isHeld {
+		signal(l.toCompare)
 		return
 	}
 	l.gate.learn(from, theirs)
@@ -212,7 +233,7 @@ const maxNews = 64
 // announce gives the list its new stamp. It first tells the other nodes what has made the difference,
 // so that they need not hold up the messages that follow. The caller holds the lock.
 func (l *List) announce(added []record) {
-	before, after := l.Stamp(), l.records.summary.stamp()
+	before, after := l.Stamp(), l.records.stamp()
 	if len(added) <= maxNews && !l.mayBeGivenUp { // News is taken without a look at its sender's lineage.
 		message := newsMessage(before, after, added)
 		for _, peer := range l.cluster().Peers {

@@ -2,7 +2,9 @@ package policy
 
 import (
 	"context"
+	"iter"
 	"log/slog"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -29,6 +31,7 @@ type maker struct {
 	Groups  []string  `json:"groups,omitempty"`
 	Lifted  []string  `json:"lifted,omitempty"`  // the IDs of the walls that had once stood in the way
 	Restore string    `json:"restore,omitempty"` // the last of the whole cluster
+	Filed   []string  `json:"filed,omitempty"`   // the other names that a shared document had, which a wall may match
 }
 
 // cutoff follows a wall or a revocation.
@@ -51,7 +54,7 @@ func (c *cutoff) lists(a *act) bool {
 func (l *List) makerOf(by *access.Caller, doc string) *maker {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return &maker{by.ID, by.Name, by.Issued, by.Groups, l.access.LiftedWalls(by, doc), l.cutoffs.lastRestore}
+	return &maker{by.ID, by.Name, by.Issued, by.Groups, l.access.LiftedWalls(by, doc), l.cutoffs.lastRestore, l.access.FiledNames(doc)}
 }
 
 // A holder is one credential, or else a name or a group.
@@ -76,9 +79,29 @@ type act struct {
 	checksum uint64
 	doc      string // as in a record
 	letsIn   bool
+	// settings are the checksums of its maker's other settings. One act stands for them all in the index, since they may be very many.
+	settings []uint64
 }
 
-func (r record) act() *act { return &act{r.maker, r.checksum(), r.doc, !r.shutsOut} }
+func (r record) act() *act {
+	return &act{maker: r.maker, checksum: r.checksum(), doc: r.doc, letsIn: !r.shutsOut || r.setting != nil}
+}
+
+// eachAct yields all that some acts of the index stand for.
+func eachAct(acts []*act) iter.Seq[*act] {
+	return func(yield func(*act) bool) {
+		for _, a := range acts {
+			if !yield(a) {
+				return
+			}
+			for _, checksum := range a.settings {
+				if !yield(&act{maker: a.maker, checksum: checksum, letsIn: true}) {
+					return
+				}
+			}
+		}
+	}
+}
 
 func (a *act) holders() []holder { return append(holders(a.ID, []string{a.Name}, a.Groups), everyone) }
 
@@ -92,12 +115,12 @@ type bar struct {
 	shutsOut   []holder
 }
 
-// bar also gives those whom the record shuts out. The end of a share is no bar, since a share gives no right to make a record.
+// bar also gives those whom the record shuts out. The end of a share, or a setting, is no bar, since a share or a team gives no right to make a record.
 func (r record) bar() (*bar, []holder) {
 	switch {
 	case r.restore != "":
 		return &bar{digest: r.digest, restore: r.restore}, []holder{everyone}
-	case !r.shutsOut || r.lifts:
+	case !r.shutsOut || r.lifts || r.setting != nil:
 		return nil, nil
 	case r.revocation != nil:
 		return &bar{digest: r.digest, revocation: r.revocation}, holders(r.revocation.ID, []string{r.revocation.Name}, nil)
@@ -116,7 +139,7 @@ func (b *bar) ends(a *act) bool {
 	case b.revocation != nil:
 		return b.revocation.ID != "" || !a.Issued.After(b.revocation.At)
 	}
-	return b.docs.Meets(a.doc) && !slices.Contains(a.Lifted, b.wall)
+	return (b.docs.Meets(a.doc) || slices.ContainsFunc(a.Filed, b.docs.Has)) && !slices.Contains(a.Lifted, b.wall)
 }
 
 // cutoffs finds the void records. They depend only on the set of records, and not on their order.
@@ -125,6 +148,8 @@ type cutoffs struct {
 	bars map[holder][]*bar    // A wall is only under those who have acted, since it may name a thousand who never do.
 	of   map[digest][]*cutoff // by their bar. Copies of a request at two sites may make one each.
 	void map[uint64]bool
+
+	settingsBy map[string]*act // the one that stands for each maker's
 
 	walls   []*bar
 	decoded map[digest]*bar // A large wall takes too long to decode each time.
@@ -136,7 +161,8 @@ type cutoffs struct {
 }
 
 func newCutoffs() cutoffs {
-	return cutoffs{acts: map[holder][]*act{}, bars: map[holder][]*bar{}, of: map[digest][]*cutoff{}, void: map[uint64]bool{}, decoded: map[digest]*bar{}}
+	return cutoffs{acts: map[holder][]*act{}, bars: map[holder][]*bar{}, of: map[digest][]*cutoff{}, void: map[uint64]bool{}, decoded: map[digest]*bar{},
+		settingsBy: map[string]*act{}}
 }
 
 // barOf is record.bar, worked out once.
@@ -163,11 +189,14 @@ func (c *cutoffs) keeps(b *bar, a *act) bool {
 }
 
 // against gives the bars that end the right to a record.
-func (c *cutoffs) against(r record) (bars []*bar) {
+func (c *cutoffs) against(r record) []*bar {
 	if r.maker == nil {
 		return nil
 	}
-	a := r.act()
+	return c.againstAct(r.act())
+}
+
+func (c *cutoffs) againstAct(a *act) (bars []*bar) {
 	for _, h := range a.holders() {
 		for _, b := range c.bars[h] {
 			if b.ends(a) {
@@ -182,7 +211,7 @@ func (c *cutoffs) against(r record) (bars []*bar) {
 func (c *cutoffs) endedBy(r record) (b *bar, acts []*act) {
 	b, shutOut := c.barOf(r)
 	for _, h := range shutOut {
-		for _, a := range c.acts[h] {
+		for a := range eachAct(c.acts[h]) {
 			if b.ends(a) {
 				acts = append(acts, a)
 			}
@@ -196,7 +225,7 @@ func (c *cutoffs) judge(b *bar, a *act) bool {
 	if c.keeps(b, a) || c.void[a.checksum] {
 		return false
 	}
-	slog.Warn("a share, wall or revocation is void: it had not been confirmed when its maker was shut out", "by", a.Name, "doc", a.doc)
+	slog.Warn("a share, wall, revocation or setting is void: it had not been confirmed when its maker was shut out", "by", a.Name, "doc", a.doc)
 	c.void[a.checksum] = true
 	return true
 }
@@ -218,6 +247,16 @@ func (c *cutoffs) indexAct(a *act) {
 	}
 }
 
+func (c *cutoffs) indexSetting(a *act) {
+	key := strings.Join(append([]string{a.ID, a.Restore}, a.Lifted...), "\n") // A credential's ID implies the rest.
+	if first := c.settingsBy[key]; first != nil {
+		first.settings = append(first.settings, a.checksum)
+		return
+	}
+	c.settingsBy[key] = a
+	c.indexAct(a)
+}
+
 func (c *cutoffs) indexBar(b *bar) {
 	if b.wall != "" {
 		c.walls = append(c.walls, b)
@@ -235,7 +274,11 @@ func (l *List) noteCutoffs(r record) (changesEarlier bool) {
 	c.lastRestore = max(c.lastRestore, r.restore)
 	if r.maker != nil {
 		a := r.act()
-		c.indexAct(a)
+		if r.setting != nil {
+			c.indexSetting(a)
+		} else {
+			c.indexAct(a)
+		}
 		for _, b := range c.against(r) {
 			c.judge(b, a)
 		}
@@ -266,6 +309,12 @@ func (l *List) reinstate() (found bool) {
 		if c.void[r.checksum()] && !slices.ContainsFunc(c.against(r), voids) {
 			delete(c.void, r.checksum())
 			l.apply(r)
+			found = true
+		}
+	}
+	for a := range eachAct(slices.Collect(maps.Values(c.settingsBy))) {
+		if c.void[a.checksum] && !slices.ContainsFunc(c.againstAct(a), func(b *bar) bool { return !c.keeps(b, a) }) {
+			delete(c.void, a.checksum)
 			found = true
 		}
 	}
@@ -337,7 +386,7 @@ func (c *cutoffs) following(r record) *cutoff {
 		return nil
 	}
 	if b.restore != "" {
-		acts = slices.DeleteFunc(slices.Clone(c.acts[everyone]), func(a *act) bool { return c.void[a.checksum] })
+		acts = slices.DeleteFunc(slices.Collect(eachAct(c.acts[everyone])), func(a *act) bool { return c.void[a.checksum] })
 	}
 	var keeps []uint64
 	for _, a := range acts {

@@ -15,6 +15,9 @@ type step struct {
 }
 
 func (g *growth) note(after Stamp, added []record) {
+	if len(added) > maxNews && slices.ContainsFunc(added, func(r record) bool { return r.setting != nil }) {
+		*g, added = nil, nil // A page of settings is too much to keep.
+	}
 	*g = append((*g)[max(0, len(*g)+1-keptSteps):], step{added, after})
 }
 

@@ -1,4 +1,4 @@
-// Package policy keeps the list of revocations, walls and shares at every node, apart from the shards,
+// Package policy keeps the list of revocations, walls, shares and settings at every node, apart from the shards,
 // so that nothing a client does to a document can delay them.
 //
 // The list only grows and has no order, so nodes need no agreement: each keeps the union of all
@@ -17,6 +17,7 @@
 // What has not been confirmed by the time that its maker is shut out is void (cutoff.go).
 // The list also says whether the whole cluster was restored from a backup, and has yet to be reopened (restores.go).
 // Lists that have been through different restores are not merged (lineage.go).
+// Matters and filings are settings, which change, and which are too many to keep in memory whole (setting.go).
 package policy
 
 import (
@@ -25,6 +26,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -121,6 +123,11 @@ type List struct {
 
 	answeredAtLength map[string]time.Time
 
+	unsavedSettings  map[uint64][]byte // by their checksums
+	settingsOutdated bool              // access lacks a change of which are void
+	answeredInPart   map[string]bool   // the peers whose last answer lacked settings
+	readingFor       map[string]bool   // those whose answer is being read from the disk
+
 	origin        origin
 	isOriginSaved bool // the disk has a note of one that is not inUse
 
@@ -134,7 +141,12 @@ type List struct {
 
 var keyPrefix = []byte("n/policy/")
 
-func (r record) key() []byte { return slices.Concat(keyPrefix, r.digest[:]) }
+func (r record) key() []byte {
+	if r.setting != nil {
+		return settingsTable.Key(r.checksum())
+	}
+	return slices.Concat(keyPrefix, r.digest[:])
+}
 
 func newList(config Config) *List {
 	l := &List{
@@ -142,6 +154,7 @@ func newList(config Config) *List {
 		toSave: make(chan struct{}, 1), toCompare: make(chan struct{}, 1), changed: make(chan struct{}), histories: map[Subject]*history{},
 		unsaved: map[digest]record{}, undecided: map[digest]*pending{}, answers: map[string]answer{}, answered: map[string]time.Time{},
 		revokedBy: map[string]int{}, offers: map[*offer]digest{}, owed: map[digest]map[string]bool{}, answeredAtLength: map[string]time.Time{},
+		unsavedSettings: map[uint64][]byte{}, answeredInPart: map[string]bool{}, readingFor: map[string]bool{},
 	}
 	l.revoked.Store(new(auth.RevocationSet))
 	l.restores.isConfirmed = map[string]bool{}
@@ -163,12 +176,12 @@ func Open(config Config) (*List, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reading the revocations, walls and shares: %w", err)
 	}
-	if err := cmp.Or(l.loadTrust(), l.loadOrigin(), l.loadGivenUp()); err != nil {
+	if err := cmp.Or(l.readSettings(), l.loadTrust(), l.loadOrigin(), l.loadGivenUp()); err != nil {
 		return nil, fmt.Errorf("reading the revocations, walls and shares: %w", err)
 	}
 	l.mayBeGivenUp = len(l.restores.isConfirmed) > 0
 	l.enforce()
-	l.gate.setOwn(l.records.summary.stamp())
+	l.gate.setOwn(l.records.stamp())
 	l.growth.note(l.Stamp(), nil)
 	return l, nil
 }
@@ -182,6 +195,7 @@ func (l *List) Run(ctx context.Context) {
 		holding := l.gate.expire()
 		hurried := holding || !l.currentAt(time.Now().Add(compareEvery/2))
 		l.compare(hurried)
+		l.retrySettings()
 		pause := compareEvery
 		if hurried {
 			pause = retryEvery
@@ -248,7 +262,8 @@ func (l *List) add(records ...record) {
 	revoked, before := false, l.revoked.Load()
 	for _, r := range records {
 		if !r.spent() && l.take(r) {
-			l.unsaved[r.digest], added = r, append(added, r)
+			l.noteUnsaved(r)
+			added = append(added, r)
 			revoked = revoked || r.revocation != nil
 			signal(l.toSave)
 		}
@@ -262,6 +277,19 @@ func (l *List) add(records ...record) {
 	l.announce(added)
 	l.decide()
 	l.wake()
+}
+
+func (l *List) noteUnsaved(r record) {
+	if r.setting != nil {
+		l.unsavedSettings[r.checksum()] = r.encoded
+	} else {
+		l.unsaved[r.digest] = r
+	}
+}
+
+func (l *List) isUnsaved(r record) bool {
+	_, unsaved := l.unsaved[r.digest]
+	return unsaved || r.setting != nil && l.unsavedSettings[r.checksum()] != nil
 }
 
 // wake has those who wait look again. The caller holds the lock.
@@ -278,7 +306,11 @@ func (l *List) take(r record) bool {
 	if l.noteCutoffs(r) {
 		defer l.applyAfresh()
 	}
-	if !l.cutoffs.void[r.checksum()] {
+	if void := l.cutoffs.void[r.checksum()]; r.setting != nil {
+		change := *r.setting
+		change.Void = void
+		l.access.ApplySetting(change)
+	} else if !void {
 		l.apply(r)
 	}
 	return true
@@ -320,6 +352,7 @@ func (l *List) applyAfresh() {
 		}
 	}
 	l.access.Replace(changes)
+	l.applySettingsAfresh()
 	l.revoked.Store(auth.NewRevocationSet(l.revocations()...))
 }
 
@@ -379,6 +412,9 @@ func (l *List) EachUnsaved(visit func(key, value []byte)) {
 	for _, r := range l.unsaved {
 		visit(r.key(), r.encoded)
 	}
+	for checksum, encoded := range l.unsavedSettings {
+		visit(settingsTable.Key(checksum), encoded)
+	}
 }
 
 // save holds no lock while it writes, so a slow disk delays neither enforcement nor answers to other nodes.
@@ -398,6 +434,10 @@ func (l *List) save() error {
 	for _, r := range l.unsaved {
 		batch.Set(r.key(), r.encoded)
 		saved = append(saved, r)
+	}
+	savedSettings := slices.Collect(maps.Keys(l.unsavedSettings))
+	for _, checksum := range savedSettings {
+		batch.Set(settingsTable.Key(checksum), l.unsavedSettings[checksum])
 	}
 	gathered := l.awaitsImported() && l.Complete()
 	settled := l.isOriginSaved && l.origin == inUse
@@ -428,6 +468,7 @@ func (l *List) save() error {
 		delete(l.unsaved, r.digest)
 		l.confirmSaved(r)
 	}
+	l.noteSaved(savedSettings)
 	return nil
 }
 

@@ -16,6 +16,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/placement"
+	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 // disk holds only what was committed.
@@ -69,6 +70,7 @@ func (d *disk) setBroken(broken bool) {
 type network struct {
 	*testing.T
 	disks     map[string]*disk
+	format    *wire.Switch
 	sentBytes atomic.Int64
 	slower    atomic.Int64 // what is added to every link's delay
 
@@ -94,6 +96,8 @@ type lostMessage struct {
 func run(t *testing.T, names []string, scenario func(*network)) {
 	synctest.Test(t, func(t *testing.T) {
 		n := &network{T: t, disks: map[string]*disk{}, lists: map[string]*List{}, stops: map[string]func(){}, cut: map[string]bool{}}
+		n.format = new(wire.Switch)
+		n.format.TurnOn(wire.NewestFormat)
 		for _, name := range names {
 			n.disks[name] = &disk{values: map[string][]byte{}}
 		}
@@ -135,7 +139,7 @@ func (n *network) start(names ...string) {
 				}
 			})
 		}
-		l, err := Open(Config{Site: siteOf(name), Disk: n.disks[name], Send: send, DropSilent: func() {}, Cluster: func() Cluster { return n.seenFrom(name) }})
+		l, err := Open(Config{Site: siteOf(name), Disk: n.disks[name], Format: n.format, Send: send, DropSilent: func() {}, Cluster: func() Cluster { return n.seenFrom(name) }})
 		if err != nil {
 			n.Fatal(err)
 		}

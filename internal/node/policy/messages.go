@@ -21,15 +21,17 @@ func (l *List) Hear(from string, message []byte) {
 	case *pb.PolicyMessage_Compare_:
 		var theirs summary
 		if copy(theirs[:], kind.Compare.Summary) == len(theirs) {
-			l.hearCompare(from, round{kind.Compare.Run, time.Duration(kind.Compare.Asked)}, theirs, Stamp(kind.Compare.Covered))
+			settings := settingsQuery{kind.Compare.Settings, kind.Compare.SettingBuckets, kind.Compare.Whole}
+			l.hearCompare(from, round{kind.Compare.Run, time.Duration(kind.Compare.Asked)}, theirs, settings, Stamp(kind.Compare.Covered))
 		}
 	case *pb.PolicyMessage_Difference_:
 		d := kind.Difference
-		records, err := l.readAll(d.Records)
-		if err == nil {
+		settings, unpackErr := unpackSettings(d.Settings)
+		records, err := l.readAll(append(d.Records, settings...))
+		if err == nil && unpackErr == nil {
 			a := answer{
 				asked: time.Duration(d.Asked), started: time.Now().Add(-time.Duration(d.Running)),
-				standing: decodeStanding(d.Standing), origin: origin(d.Origin), lineage: decodeLineage(d.Lineage),
+				standing: decodeStanding(d.Standing), origin: origin(d.Origin), lineage: decodeLineage(d.Lineage), isPartial: d.Partial,
 			}
 			l.hearDifference(from, d.Run, a, Stamp(d.Stamp), records)
 		}
@@ -56,19 +58,23 @@ func (l *List) Hear(from string, message []byte) {
 	}
 }
 
-func compareMessage(r round, ours summary, covered Stamp) []byte {
+func compareMessage(r round, ours summary, settings settingsQuery, covered Stamp) []byte {
 	compare := &pb.PolicyMessage_Compare{Run: r.run, Asked: int64(r.asked), Summary: ours[:], Covered: uint64(covered)}
+	compare.Settings, compare.SettingBuckets, compare.Whole = settings.sum, settings.buckets, settings.whole
 	return pb.Encode(&pb.PolicyMessage{Kind: &pb.PolicyMessage_Compare_{Compare: compare}})
 }
 
-func differenceMessage(r round, running time.Duration, standing Standing, stamp Stamp, o origin, own *lineage, records []record) []byte {
-	difference := &pb.PolicyMessage_Difference{
+func difference(r round, running time.Duration, standing Standing, stamp Stamp, o origin, own *lineage, records []record) *pb.PolicyMessage_Difference {
+	return &pb.PolicyMessage_Difference{
 		Run: r.run, Asked: int64(r.asked), Running: int64(running), Standing: standing.encode(), Stamp: uint64(stamp), Records: encodeRecords(records),
 		Origin: string(o), Lineage: &pb.PolicyMessage_Lineage{
 			Restores: own.restores, Used: own.used, Complete: own.complete,
 			GivenUpShares: uint32(own.givenUp.Shares), GivenUpLifts: uint32(own.givenUp.Lifts),
 		},
 	}
+}
+
+func differenceMessage(difference *pb.PolicyMessage_Difference) []byte {
 	return pb.Encode(&pb.PolicyMessage{Kind: &pb.PolicyMessage_Difference_{Difference: difference}})
 }
 

@@ -38,10 +38,11 @@ type receipt struct {
 	stamp      Stamp // zero from an earlier build
 }
 
-// Request is a revocation, the making or lifting of a wall or a share, or the confirmation of restores.
+// Request is a revocation, the making or lifting of a wall or a share, the change of a setting, or the confirmation of restores.
 type Request struct {
 	Revocation       auth.Revocation
 	Change           *access.Change
+	Setting          *access.Setting
 	ConfirmsRestores []string
 	Fence
 	// Extension is for what a node must act on, and one of format 12 would confirm and then ignore.
@@ -58,7 +59,8 @@ type Outcome struct {
 	// Repeated says that an earlier copy of the request made the record. Revocation has that copy's date.
 	Repeated   bool
 	Revocation auth.Revocation
-	ShutsOut   bool // it takes a right from someone who did not ask for that
+	ShutsOut   bool   // it takes a right from someone who did not ask for that
+	Version    string // that the change gave a setting
 
 	record digest
 }
@@ -67,12 +69,20 @@ type Outcome struct {
 // either has it, or no longer takes its list for current and can have nothing committed that it logged meanwhile.
 // After a 5xx, what shuts someone out is still enforced here, and still spreads, unless the context's caller has been shut out.
 func (l *List) Offer(ctx context.Context, request Request) (Outcome, error) {
+	if request.Setting != nil {
+		return l.offerSetting(ctx, *request.Setting, request.Fence)
+	}
 	if err := l.checkRestores(ctx, request.ConfirmsRestores); err != nil {
 		return Outcome{}, err
 	}
 	c := content{Revocation: request.Revocation, Change: request.Change, Confirms: request.ConfirmsRestores, Fence: request.Fence}
 	if c.Extension = []byte(request.Extension); request.Extension != "" {
 		if why := l.config.Format.On().Require(wire.Extensions); why != nil {
+			return Outcome{}, why
+		}
+	}
+	if c.Change != nil && c.Change.Role == access.Suggester {
+		if why := l.config.Format.On().Require(wire.Matters); why != nil {
 			return Outcome{}, why
 		}
 	}
@@ -198,7 +208,7 @@ func (l *List) awaitOwnSite(ctx context.Context, r record) error {
 		}
 		peers := l.cluster().Peers
 		l.mu.Lock()
-		_, unsaved := l.unsaved[r.digest]
+		unsaved := l.isUnsaved(r)
 		awaited := slices.ContainsFunc(peers, func(peer Peer) bool {
 			_, saved := o.savedBy[peer.Name]
 			return peer.Site == l.config.Site && peer.Answering && !saved
@@ -224,8 +234,11 @@ func (l *List) sendOffer(r record) {
 // DropSilentFor has every node that answers drop the sites that have gone silent since an Offer was confirmed.
 func (l *List) DropSilentFor(confirmed Outcome) {
 	l.mu.Lock()
-	r, _ := l.records.find(confirmed.record)
+	r, found := l.records.find(confirmed.record)
 	l.mu.Unlock()
+	if !found {
+		r, _ = l.loadSetting(confirmed.record.checksum()) // An empty offer is ignored, and its caller asks again.
+	}
 	l.sendOffer(r)
 }
 
@@ -257,7 +270,7 @@ func (l *List) progressOf(r record, o *offer) progress {
 			p.awaiting = true
 		}
 	}
-	if _, unsaved := l.unsaved[r.digest]; unsaved {
+	if l.isUnsaved(r) {
 		cluster.Standing, cluster.Placed = Standing{}, 0 // This node counts for nothing, and so not all do.
 	}
 	savers := newQuorum(l.config.Site, cluster, func(peer string) (Standing, bool) {
@@ -304,7 +317,7 @@ func (l *List) hearOffer(from string, r record) {
 		l.owed[r.digest] = map[string]bool{}
 	}
 	l.owed[r.digest][from] = true
-	if _, unsaved := l.unsaved[r.digest]; !unsaved {
+	if !l.isUnsaved(r) {
 		l.confirmSaved(r)
 	}
 }

@@ -52,6 +52,9 @@ func (l *List) objection(p *pending) error {
 
 // shutOut reports whether the proposer has been. Signing out afterwards is no sign that the proposal was wrong.
 func (l *List) shutOut(p *pending) bool {
+	if p.record.setting != nil && p.by.Name == "" { // Security is off.
+		return false
+	}
 	if p.change == nil {
 		return l.Bars(p.by, "")
 	}

@@ -42,10 +42,11 @@ func (c content) revokes() bool { return c.ID != "" || c.Name != "" }
 // record is a content as it is stored and sent. Its bytes are passed on unchanged,
 // so a field that a later build adds survives a trip through this one.
 type record struct {
-	revocation *auth.Revocation // or nil
-	proposal   *proposal        // or nil
-	maker      *maker           // or nil
-	cutoff     *cutoff          // or nil
+	revocation *auth.Revocation      // or nil
+	proposal   *proposal             // or nil
+	maker      *maker                // or nil
+	cutoff     *cutoff               // or nil
+	setting    *access.SettingChange // or nil
 	by         string
 	doc        string // that a share is about. All other records are about "", which stands for every one.
 	shutsOut   bool
@@ -68,6 +69,9 @@ func encodeRecord(c content) (record, error) {
 
 func decodeRecord(encoded []byte) (record, error) {
 	r := record{encoded: slices.Clone(encoded), digest: sha256.Sum256(encoded)}
+	if len(encoded) > 0 && encoded[0] == settingPrefix {
+		return decodeSetting(r)
+	}
 	var c content
 	err := json.Unmarshal(encoded, &c)
 	if c.revokes() {
@@ -86,6 +90,9 @@ func decodeRecord(encoded []byte) (record, error) {
 
 // change is decoded when it is needed, which is once, so that the set does not keep it twice.
 func (r record) change() *access.Change {
+	if r.setting != nil {
+		return nil
+	}
 	var c content
 	json.Unmarshal(r.encoded, &c) // decodeRecord has checked it.
 	return c.Change
@@ -102,8 +109,8 @@ const buckets = 32
 // summary holds a checksum of each bucket.
 type summary [buckets]uint64
 
-func (s *summary) stamp() Stamp {
-	var all uint64
+// stamp takes the checksum of the list's settings, which a summary leaves out.
+func (s *summary) stamp(all uint64) Stamp {
 	for _, checksum := range s {
 		all ^= checksum
 	}
@@ -111,12 +118,18 @@ func (s *summary) stamp() Stamp {
 }
 
 type set struct {
-	buckets [buckets]map[digest]record
-	summary summary
+	buckets  [buckets]map[digest]record
+	summary  summary
+	settings settingSet // which only add, has and stamp take account of
 }
+
+func (s *set) stamp() Stamp { return s.summary.stamp(s.settings.sum) }
 
 // add reports whether the record is new.
 func (s *set) add(r record) bool {
+	if r.setting != nil {
+		return s.settings.add(r.checksum())
+	}
 	i := r.digest[0] % buckets
 	if _, known := s.buckets[i][r.digest]; known {
 		return false
@@ -135,6 +148,9 @@ func (s *set) find(d digest) (r record, found bool) {
 }
 
 func (s *set) has(r record) bool {
+	if r.setting != nil {
+		return s.settings.has(r.checksum())
+	}
 	_, found := s.find(r.digest)
 	return found
 }

@@ -96,6 +96,9 @@ func (l *List) checkVersion(r record) error {
 
 // overtaken reports whether a later change stands in a record's way. The caller holds the lock.
 func (l *List) overtaken(r record) bool {
+	if r.setting != nil {
+		return l.settingOvertaken(r)
+	}
 	isShare := r.doc != "" && !r.lifts
 	if isShare && l.access.Closed(r.doc, r.subject.rule) { // A wall that comes late only shuts out.
 		return true

@@ -70,6 +70,9 @@ func (o *Ops) awaitDecisions(ctx context.Context, reporter *directory.Peer, q de
 
 // docsOf gives the documents to which a request ends a right.
 func docsOf(r policy.Request) access.Reach {
+	if r.Setting != nil {
+		return r.Setting.Reach()
+	}
 	if r.Change == nil {
 		return access.Everything
 	}
@@ -155,6 +158,7 @@ type decisionsQuery struct {
 }
 
 func (o *Ops) decisionsHere(ctx context.Context, q decisionsQuery) (struct{}, error) {
-	_, err := o.node.Ask(ctx, q.Shard, &service.Decisions{Covers: q.Has})
+	covers := func(doc string) bool { return o.node.Policy().Access().Touches(q.Reach, doc) }
+	_, err := o.node.Ask(ctx, q.Shard, &service.Decisions{Covers: covers})
 	return struct{}{}, err
 }

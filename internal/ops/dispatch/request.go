@@ -62,3 +62,14 @@ func (r *Request) Admit(effect Effect) error {
 	r.admitted.Do(func() { r.refusal = r.Gate.BeforeChange(effect) })
 	return r.refusal
 }
+
+// Part is a request with another context, which shares this one's deadline and its passing of the Gate.
+func (r *Request) Part(ctx context.Context) *Request {
+	part := &Request{Table: r.Table, Context: ctx, Gate: partOf{r}, Streaming: r.Streaming}
+	part.began.Do(func() { part.due = r.FirstDue() })
+	return part
+}
+
+type partOf struct{ whole *Request }
+
+func (p partOf) BeforeChange(effect Effect) error { return p.whole.Admit(effect) }

@@ -1,4 +1,4 @@
-// Package spend adds up ledgers by day, document, agent and model, a page at a time.
+// Package spend adds up ledgers by day, document, agent, model, matter and whom they were for, a page at a time.
 package spend
 
 import (
@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
@@ -20,10 +21,14 @@ type Key struct {
 	Doc   string `json:"doc,omitzero"`
 	Agent string `json:"agent,omitzero"`
 	Model string `json:"model,omitzero" jsonschema:"absent for tokens that an agent declared"`
+
+	Matter string `json:"matter,omitzero" jsonschema:"that the document was in when it was charged"`
+	For    string `json:"for,omitzero" jsonschema:"the header Quillmesh-For of model calls"`
 }
 
 func (k Key) compare(o Key) int {
-	return cmp.Or(strings.Compare(k.Doc, o.Doc), strings.Compare(k.Agent, o.Agent), strings.Compare(k.Model, o.Model))
+	return cmp.Or(strings.Compare(k.Doc, o.Doc), strings.Compare(k.Agent, o.Agent), strings.Compare(k.Model, o.Model),
+		strings.Compare(k.Matter, o.Matter), strings.Compare(k.For, o.For))
 }
 
 // Row is the sum of one day's charges with the same Key.
@@ -34,10 +39,32 @@ type Row struct {
 	Charges  int64 `json:"charges" jsonschema:"how many rows of the ledger this adds up"`
 	Measured int64 `json:"measured" jsonschema:"the tokens that the gateway charged for model calls"`
 	Declared int64 `json:"declared" jsonschema:"the rest of the tokens, for which there is only an agent's word"`
+	Split
+}
+
+// Split is the tokens of model calls, by kind.
+type Split struct {
+	Input      int64 `json:"input" jsonschema:"a model's input, without what was cached"`
+	CacheRead  int64 `json:"cache_read"`
+	CacheWrite int64 `json:"cache_write"`
+	Output     int64 `json:"output" jsonschema:"with the model's reasoning"`
+	Unknown    int64 `json:"unknown" jsonschema:"charged for a model call without a usage from its provider"`
+}
+
+// SplitOf takes what was charged for model calls, and their providers' counts.
+func SplitOf(tokens int64, c pool.Counts) Split {
+	return Split{c.Input, c.CacheRead, c.CacheWrite, c.Output, tokens - c.Total()}
+}
+
+func (s Split) plus(o Split) Split {
+	return Split{s.Input + o.Input, s.CacheRead + o.CacheRead, s.CacheWrite + o.CacheWrite, s.Output + o.Output, s.Unknown + o.Unknown}
 }
 
 // Columns are the heading of a CSV file.
-var Columns = []string{"day", "doc", "agent", "model", "tokens", "charges", "measured", "declared"}
+var Columns = []string{
+	"day", "doc", "agent", "model", "tokens", "charges", "measured", "declared",
+	"input", "cache_read", "cache_write", "output", "unknown", "matter", "for",
+}
 
 // formula finds the start of one in a cell, or after a character at which some spreadsheets split a cell.
 var formula = regexp.MustCompile(`(^|[;,\t\r\n])([ "]*[-=+@])`)
@@ -45,9 +72,10 @@ var formula = regexp.MustCompile(`(^|[;,\t\r\n])([ "]*[-=+@])`)
 // Cells are a row's line in a CSV file. A spreadsheet takes none of them for a formula, though agents choose the models' names.
 func (r Row) Cells() []string {
 	cells := []string{r.Day.Format(time.RFC3339Nano), r.Doc, r.Agent, r.Model}
-	for _, count := range []int64{r.Tokens, r.Charges, r.Measured, r.Declared} {
+	for _, count := range []int64{r.Tokens, r.Charges, r.Measured, r.Declared, r.Input, r.CacheRead, r.CacheWrite, r.Output, r.Unknown} {
 		cells = append(cells, strconv.FormatInt(count, 10))
 	}
+	cells = append(cells, r.Matter, r.For)
 	for i, cell := range cells {
 		cells[i] = formula.ReplaceAllString(cell, "$1'$2")
 		if strings.IndexAny(cell, "\t\r") == 0 {
@@ -61,6 +89,7 @@ func (r Row) Cells() []string {
 type Charges struct {
 	Tokens, Count int64
 	AreMeasured   bool // by the gateway
+	Counts        pool.Counts
 }
 
 // Ledger visits one day's charges. If the rows are by document, it need visit only those of docs.
@@ -72,19 +101,23 @@ const pageDocuments = 1002
 // Documents is those of one day that a page covers, which bounds its time however few of their charges are wanted.
 type Documents struct {
 	First string
-	met   firstRows
+	// IsHidden, if it is set, keeps a document from ending a page, since the cursor would name it.
+	IsHidden func(doc string) bool
+	met      firstRows
 }
 
 // IsPast is to be asked of each document from First on that the ledger comes to, in any order.
 func (d *Documents) IsPast(doc string) bool {
-	d.met.add(time.Time{}, Key{Doc: doc}, Charges{})
+	if d.IsHidden == nil || !d.IsHidden(doc) {
+		d.met.add(time.Time{}, Key{Doc: doc}, Charges{})
+	}
 	return d.met.highest != nil && doc > d.met.highest.Doc
 }
 
 // Grouping says which fields of a Key tell rows apart. Days always do.
-type Grouping struct{ Doc, Agent, Model bool }
+type Grouping struct{ Doc, Agent, Model, Matter, For bool }
 
-// ParseGrouping reads a list such as "doc,agent". The empty list groups by everything.
+// ParseGrouping reads a list such as "doc,agent". The empty list is "doc,agent,model".
 func ParseGrouping(list string) (g Grouping, err error) {
 	for name := range strings.SplitSeq(cmp.Or(list, "doc,agent,model"), ",") {
 		switch name {
@@ -95,8 +128,12 @@ func ParseGrouping(list string) (g Grouping, err error) {
 			g.Agent = true
 		case "model":
 			g.Model = true
+		case "matter":
+			g.Matter = true
+		case "for":
+			g.For = true
 		default:
-			return g, problem.New(problem.BadRequest, "by must be some of day, doc, agent and model, with commas between them")
+			return g, problem.New(problem.BadRequest, "by must be some of day, doc, agent, model, matter and for, with commas between them")
 		}
 	}
 	return g, nil
@@ -111,6 +148,12 @@ func (g Grouping) of(key Key) (grouped Key) {
 	}
 	if g.Model {
 		grouped.Model = key.Model
+	}
+	if g.Matter {
+		grouped.Matter = key.Matter
+	}
+	if g.For {
+		grouped.For = key.For
 	}
 	return grouped
 }
@@ -207,7 +250,7 @@ func (q Query) Merge(pages []Page) (merged Page, _ error) {
 func inOrder(a, b Row) int { return cmp.Or(a.Day.Compare(b.Day), a.compare(b.Key)) }
 
 func (r Row) plus(o Row) Row {
-	return Row{r.Day, r.Key, r.Tokens + o.Tokens, r.Charges + o.Charges, r.Measured + o.Measured, r.Declared + o.Declared}
+	return Row{r.Day, r.Key, r.Tokens + o.Tokens, r.Charges + o.Charges, r.Measured + o.Measured, r.Declared + o.Declared, r.Split.plus(o.Split)}
 }
 
 // firstRows adds up the rows with the lowest keys, and forgets the others as it goes.
@@ -223,7 +266,7 @@ func (f *firstRows) add(day time.Time, key Key, charges Charges) {
 	}
 	row := Row{Day: day, Key: key, Tokens: charges.Tokens, Charges: charges.Count}
 	if charges.AreMeasured {
-		row.Measured = charges.Tokens
+		row.Measured, row.Split = charges.Tokens, SplitOf(charges.Tokens, charges.Counts)
 	} else {
 		row.Declared = charges.Tokens
 	}

@@ -32,8 +32,8 @@ func TestPagesOfAnySizeAddUpToTheSameRows(t *testing.T) {
 	ledger := func(day time.Time, _ *Documents, visit func(Key, Charges)) error {
 		random := rand.New(rand.NewPCG(uint64(day.Unix()), 0))
 		for range 2000 {
-			key := Key{fmt.Sprint("d", random.IntN(9)), fmt.Sprint("a", random.IntN(5)), []string{"", "m"}[random.IntN(2)]}
-			visit(key, Charges{3, 1, key.Model != ""})
+			key := Key{Doc: fmt.Sprint("d", random.IntN(9)), Agent: fmt.Sprint("a", random.IntN(5)), Model: []string{"", "m"}[random.IntN(2)]}
+			visit(key, Charges{Tokens: 3, Count: 1, AreMeasured: key.Model != ""})
 		}
 		return nil
 	}
@@ -74,7 +74,7 @@ func TestAPageThatIsOutOfTimeEndsWithItsDay(t *testing.T) {
 		page, _ := q.Page(ledger)
 		pages, q.After = append(pages, page.Rows), page.Next
 	}
-	want := [][]Row{{{days[0], Key{}, 3, 1, 0, 3}}, nil, {{days[2], Key{}, 3, 1, 0, 3}}}
+	want := [][]Row{{{days[0], Key{}, 3, 1, 0, 3, Split{}}}, nil, {{days[2], Key{}, 3, 1, 0, 3, Split{}}}}
 	if !slices.EqualFunc(pages, want, slices.Equal) {
 		t.Errorf("the pages are %v, want %v", pages, want)
 	}
@@ -82,9 +82,9 @@ func TestAPageThatIsOutOfTimeEndsWithItsDay(t *testing.T) {
 
 func TestARowKeepsMeasuredTokensApartFromDeclaredOnes(t *testing.T) {
 	ledger := func(_ time.Time, _ *Documents, visit func(Key, Charges)) error {
-		visit(Key{Agent: "a", Model: "m"}, Charges{500, 1, true})
-		visit(Key{Agent: "a"}, Charges{20, 1, true}) // A call need not name its model.
-		visit(Key{Agent: "a"}, Charges{1, 1, false})
+		visit(Key{Agent: "a", Model: "m"}, Charges{Tokens: 500, Count: 1, AreMeasured: true})
+		visit(Key{Agent: "a"}, Charges{Tokens: 20, Count: 1, AreMeasured: true}) // A call need not name its model.
+		visit(Key{Agent: "a"}, Charges{Tokens: 1, Count: 1, AreMeasured: false})
 		return nil
 	}
 	page, _ := Query{Days: []time.Time{time.Unix(0, 0).UTC()}, By: Grouping{Agent: true}, Limit: 10}.Page(ledger)

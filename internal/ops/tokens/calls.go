@@ -8,19 +8,25 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/core/service"
+	"quillmesh.dev/quillmesh/internal/identity/access"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node"
 )
 
 // ModelCall names one call to a model, and so the hold that is owed for it.
 type ModelCall struct {
-	Doc    string
-	ID     string     // never used before, at any site
-	Owner  string     // unless empty, only this author may name it in an edit
-	Holder Holder     // whose budget it counts against
-	Bound  *HoldBound // nil for none
-	Model  string
+	Doc        string
+	ID         string     // never used before, at any site
+	Owner      string     // unless empty, only this author may name it in an edit
+	Holder     Holder     // whose budget it counts against
+	Bound      *HoldBound // nil for none
+	Model      string
+	OnBehalfOf string // as pool.Details.For
+	Counts     Counts // of its report, if the provider gave a usage
 }
+
+// Counts are a model call's tokens, by kind.
+type Counts = pool.Counts
 
 // callStep is one request about a call's debt.
 type callStep struct {
@@ -55,6 +61,11 @@ func (o *Ops) callStepHere(ctx context.Context, step callStep) (reservation stri
 	request := pool.Request{
 		Kind: step.Kind, Tokens: step.Tokens, TTL: step.For, Hold: step.Doc + "\n" + step.Owner + "\n" + step.ID,
 		Holder: step.Holder, Spender: pool.SpenderOf(step.Doc, step.Holder.Name), Model: step.Model,
+	}
+	if step.Kind == pool.Owe {
+		request.For = step.OnBehalfOf
+	} else if step.Kind == pool.ReportUsage {
+		request.Counts = step.Counts
 	}
 	if step.Kind != pool.Owe {
 		_, err := o.node.Ask(ctx, mesh.ShardOf(step.Doc), &replica.PoolRequest{Request: request})
@@ -96,10 +107,11 @@ func (o *Ops) BudgetOf(use *pool.BudgetUse, freshAt mesh.Instant) Budget {
 
 // chargeOf names a model call that was charged without an edit by its own document and ID.
 func chargeOf(row replica.Charge) Charge {
-	charge := Charge{Doc: row.Doc, ID: row.ID, Tokens: row.Tokens, Model: row.Model}
+	charge := Charge{Doc: row.Doc, ID: row.ID, Tokens: row.Tokens, Model: row.Model, Details: row.Details}
 	if row.Debt != "" {
 		charge.Doc, _, charge.Call = SplitHoldKey(row.Debt)
 		charge.ID = cmp.Or(row.ID, charge.Call)
 	}
+	charge.Matter = cmp.Or(charge.Matter, access.MatterInName(charge.Doc))
 	return charge
 }

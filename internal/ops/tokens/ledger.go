@@ -8,9 +8,12 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/dedup"
+	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/core/replica"
+	"quillmesh.dev/quillmesh/internal/identity/access"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/node/directory"
 	"quillmesh.dev/quillmesh/internal/node/loop"
 	"quillmesh.dev/quillmesh/internal/node/placement"
 	"quillmesh.dev/quillmesh/internal/problem"
@@ -19,10 +22,11 @@ import (
 
 // Charge is one row of a day's ledger.
 type Charge struct {
-	Doc         string
-	ID          string // of the edit, or of a model call that was charged without one
-	Tokens      int64
-	Call, Model string // the ID of the model call that it pays for, if any, and its model
+	Doc          string
+	ID           string // of the edit, or of a model call that was charged without one
+	Tokens       int64
+	Call, Model  string // the ID of the model call that it pays for, if any, and its model
+	pool.Details        // with the Matter of any document that is in one
 }
 
 const (
@@ -82,7 +86,7 @@ func (o *Ops) Charges(ctx context.Context, q LedgerQuery) error {
 		if open[0].Node != nil {
 			within = beginning
 		}
-		page, err := methodCharges.At(within, o.node, open[0].Node, pageRequest{Ledger: open[0].Answer})
+		page, err := o.nextPage(within, open[0].Node, open[0].Answer)
 		if len(page) > 0 {
 			beginning = ctx
 		}
@@ -97,6 +101,19 @@ func (o *Ops) Charges(ctx context.Context, q LedgerQuery) error {
 		}
 	}
 	return nil
+}
+
+// nextPage uses the call that a node of format 12 knows, for as long as no charge has details.
+func (o *Ops) nextPage(ctx context.Context, host *directory.Peer, ledger uint64) (page, error) {
+	if o.node.Format().Has(wire.ChargeDetails) {
+		rows, err := methodDetailedCharges.At(ctx, o.node, host, pageRequest{Ledger: ledger})
+		return page(rows), err
+	}
+	rows, err := methodCharges.At(ctx, o.node, host, pageRequest{Ledger: ledger})
+	for i := range rows {
+		rows[i].Matter = access.MatterInName(rows[i].Doc)
+	}
+	return rows, err
 }
 
 // pageRequest asks for an open ledger's next page, or closes it.
@@ -245,5 +262,27 @@ func (p *page) Pack(w *wire.Writer, _ time.Time) {
 func (p *page) Unpack(r *wire.Reader, _ time.Time) {
 	for range r.Count() {
 		*p = append(*p, Charge{Doc: r.Text(), ID: r.Text(), Tokens: r.Int(), Call: r.Text(), Model: r.Text()})
+	}
+}
+
+// detailedPage is a page that keeps its rows' details between nodes.
+type detailedPage page
+
+func (o *Ops) detailedChargesHere(ctx context.Context, t pageRequest) (detailedPage, error) {
+	rows, err := o.chargesHere(ctx, t)
+	return detailedPage(rows), err
+}
+
+func (p *detailedPage) Pack(w *wire.Writer, origin time.Time) {
+	(*page)(p).Pack(w, origin)
+	for _, c := range *p {
+		w.Text(string(c.Extension()))
+	}
+}
+
+func (p *detailedPage) Unpack(r *wire.Reader, origin time.Time) {
+	(*page)(p).Unpack(r, origin)
+	for i := range *p {
+		(*p)[i].Details = pool.DetailsIn(wire.Extension(r.Text()))
 	}
 }

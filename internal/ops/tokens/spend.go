@@ -24,13 +24,18 @@ type SpendQuery struct {
 	Only   spend.Key // a charge must match those of its fields that are set
 	Secure bool      // an ID begins with its credential's name
 	Caller string    // for taking turns
+	// Reader, unless it is nil, gets no row that names a document or a matter which is kept from it.
+	Reader *auth.Grant
 }
 
 // Row gives the row of the report that some charges belong to, and whether the query wants it.
 func (q SpendQuery) Row(charge Charge, count int64) (key spend.Key, sum spend.Charges, wanted bool) {
-	key = spend.Key{Doc: charge.Doc, Agent: SpenderOf(cmp.Or(charge.Call, charge.ID), q.Secure), Model: charge.Model}
-	only := spend.Key{Doc: cmp.Or(q.Only.Doc, key.Doc), Agent: cmp.Or(q.Only.Agent, key.Agent), Model: cmp.Or(q.Only.Model, key.Model)}
-	return key, spend.Charges{Tokens: charge.Tokens, Count: count, AreMeasured: charge.Call != ""}, key == only
+	key = spend.Key{Doc: charge.Doc, Agent: SpenderOf(cmp.Or(charge.Call, charge.ID), q.Secure), Model: charge.Model, Matter: charge.Matter, For: charge.For}
+	only := spend.Key{
+		Doc: cmp.Or(q.Only.Doc, key.Doc), Agent: cmp.Or(q.Only.Agent, key.Agent), Model: cmp.Or(q.Only.Model, key.Model),
+		Matter: cmp.Or(q.Only.Matter, key.Matter), For: key.For,
+	}
+	return key, spend.Charges{Tokens: charge.Tokens, Count: count, AreMeasured: charge.Call != "", Counts: charge.Counts}, key == only
 }
 
 // SpenderOf names whoever used an ID. With security, that is the name of the only credentials that may
@@ -69,13 +74,17 @@ type spendOf struct {
 
 // spendHere has callers take turns, a day at a time.
 func (o *Ops) spendHere(ctx context.Context, q spendOf) (spend.Page, error) {
+	rights := o.node.Policy().Access()
+	hidesDoc := func(doc string) bool { return q.By.Doc && rights.HidesCharge(q.Reader, doc, "") }
+	hidesMatter := func(matter string) bool { return q.By.Matter && rights.HidesCharge(q.Reader, "", matter) }
 	return q.Page(func(at time.Time, docs *spend.Documents, visit func(spend.Key, spend.Charges)) error {
+		docs.IsHidden = hidesDoc
 		day, err := o.dayAt(at)
 		if err != nil {
 			return err
 		}
 		count := func(sum dedup.Sum) error {
-			if key, charges, wanted := q.Row(chargeOf(sum.Charge), sum.Count); wanted {
+			if key, charges, wanted := q.Row(chargeOf(sum.Charge), sum.Count); wanted && !hidesDoc(key.Doc) && !hidesMatter(key.Matter) {
 				visit(key, charges)
 			}
 			return ctx.Err()
@@ -97,6 +106,8 @@ func (q SpendQuery) read(l *dedup.Ledger, docs *spend.Documents, visit func(dedu
 		return l.Sums(dedup.Documents{First: q.Only.Doc, IsPast: func(doc string) bool { return doc > q.Only.Doc }}, visit)
 	case q.By.Doc:
 		return l.Sums(dedup.Documents{First: docs.First, IsPast: docs.IsPast}, visit)
+	case q.By.Matter, q.Only.Matter != "":
+		return l.Sums(dedup.Documents{}, visit)
 	}
 	return l.SumsBySpender(visit)
 }

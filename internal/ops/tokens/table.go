@@ -30,4 +30,6 @@ var (
 	methodSpend        = node.Declare(67, (*Ops).spendHere)
 	methodOverruns     = node.Declare(147, (*Ops).overrunsHere)
 	methodChargedDates = node.Declare(181, (*Ops).chargedDatesHere)
+
+	methodDetailedCharges = node.Declare(68, (*Ops).detailedChargesHere)
 )

@@ -3,12 +3,14 @@ package tokens
 import (
 	"testing"
 
+	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/node/packtest"
 )
 
 // As a test, it checks that forwarding loses nothing of the samples.
 func FuzzUnpack(f *testing.F) {
-	packtest.Fuzz(f, &page{{Doc: "d", ID: "w:1", Tokens: 5}})
+	packtest.Fuzz(f, &page{{Doc: "d", ID: "w:1", Tokens: 5}},
+		&detailedPage{{Doc: "d", Tokens: 5, Details: pool.Details{UnixMS: 1, Matter: "m", For: "ann", Counts: Counts{Input: 2, Output: 3}}}})
 }
 
 func TestOnlyItsOwnerUsesAHold(t *testing.T) {

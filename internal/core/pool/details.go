@@ -1,0 +1,103 @@
+package pool
+
+import (
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// Details are what a bill needs of a charge, and that could not be found out later. They are the op's Extension.
+// A charge from before format 13 has none.
+type Details struct {
+	UnixMS int64  // of the edit, or of a model call's hold
+	Matter string // only if the document had been refiled by then: otherwise its name says
+	For    string // on whose behalf a model was called, on the agent's word
+	Counts Counts
+}
+
+// Counts are a model call's tokens, by the rate at which a provider bills them. Input leaves out the cached ones.
+type Counts struct{ Input, CacheRead, CacheWrite, Output int64 }
+
+// Total adds up the four.
+func (c Counts) Total() int64 { return c.Input + c.CacheRead + c.CacheWrite + c.Output }
+
+// Plus adds each to its like.
+func (c Counts) Plus(d Counts) Counts {
+	return Counts{c.Input + d.Input, c.CacheRead + d.CacheRead, c.CacheWrite + d.CacheWrite, c.Output + d.Output}
+}
+
+// Between gives the counts of a call's tokens in [from, to), with its output last.
+// So what the pool could not cover comes off the output first, and a charge's counts add up to the charge.
+func (c Counts) Between(from, to int64) Counts {
+	var start int64
+	for _, count := range []*int64{&c.Input, &c.CacheRead, &c.CacheWrite, &c.Output} {
+		end := start + *count
+		*count, start = max(min(end, to)-max(start, from), 0), end
+	}
+	return c
+}
+
+// The fields of the protobuf message. Every paid edit has one, so it is read and written without reflection.
+const (
+	fieldUnixMS protowire.Number = iota + 1
+	fieldMatter
+	fieldFor
+	fieldInput
+	fieldCacheRead
+	fieldCacheWrite
+	fieldOutput
+)
+
+// Extension leaves out what is zero. Two that are joined read as one that has the fields of both.
+func (d Details) Extension() wire.Extension {
+	b := make([]byte, 0, 64)
+	for field, number := range d.numbers() {
+		if number != nil && *number != 0 {
+			b = protowire.AppendVarint(protowire.AppendTag(b, protowire.Number(field), protowire.VarintType), uint64(*number))
+		}
+	}
+	for field, text := range d.texts() {
+		if text != nil && *text != "" {
+			b = protowire.AppendString(protowire.AppendTag(b, protowire.Number(field), protowire.BytesType), *text)
+		}
+	}
+	return wire.Extension(b)
+}
+
+func (d *Details) numbers() [fieldOutput + 1]*int64 {
+	c := &d.Counts
+	return [...]*int64{fieldUnixMS: &d.UnixMS, fieldInput: &c.Input, fieldCacheRead: &c.CacheRead, fieldCacheWrite: &c.CacheWrite, fieldOutput: &c.Output}
+}
+
+func (d *Details) texts() [fieldFor + 1]*string {
+	return [...]*string{fieldMatter: &d.Matter, fieldFor: &d.For}
+}
+
+// DetailsIn skips the fields of a later build, and stops at one that it cannot read.
+func DetailsIn(e wire.Extension) (d Details) {
+	numbers, texts := d.numbers(), d.texts()
+	for b := []byte(e); len(b) > 0; {
+		field, kind, size := protowire.ConsumeField(b)
+		if size < 0 {
+			break
+		}
+		switch value := b[protowire.SizeTag(field):size]; {
+		case kind == protowire.VarintType && int(field) < len(numbers) && numbers[field] != nil:
+			number, _ := protowire.ConsumeVarint(value)
+			*numbers[field] = int64(number)
+		case kind == protowire.BytesType && int(field) < len(texts) && texts[field] != nil:
+			text, _ := protowire.ConsumeBytes(value)
+			*texts[field] = string(text)
+		}
+		b = b[size:]
+	}
+	return d
+}
+
+// WithDetails adds to what the op has. One that makes no charge, now or later, keeps none.
+func (op Op) WithDetails(e wire.Extension) Op {
+	if op.kind == opOwe || op.kind == opReport || op.kind == opCharge && op.Tokens > 0 {
+		op.Extension += e
+	}
+	return op
+}
