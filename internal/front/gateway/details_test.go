@@ -69,7 +69,7 @@ func TestTheLedgerHasTheProvidersOwnCounts(t *testing.T) {
 	calls, bases := map[string]labtest.Reply{}, map[string]string{}
 	for i, d := range []*gateway.Dialect{gateway.OpenAI, gateway.Responses, gateway.Anthropic} {
 		for _, streamed := range []bool{false, true} {
-			doc := fmt.Sprint("acme.", i, streamed)
+			doc := fmt.Sprintf("acme.%d%t", i, streamed)
 			bases[doc] = f.create(doc)
 			calls[doc] = f.Want(200, f.onBehalfOf("dana").do(far, agent, "POST /v1/docs/"+doc+d.Route, askingIn(d, doc+" says a few words", streamed)))
 		}

@@ -64,7 +64,7 @@ func TestCopiesOfALargeWallAreNotDecodedAgain(t *testing.T) {
 		"offer":      offerMessage(r),
 		"receipt":    savedMessage(r, receipt{}),
 		"news":       newsMessage(0, 0, []record{r}),
-		"difference": differenceMessage(difference(round{}, 0, Standing{}, 0, inUse, &lineage{}, []record{r}),)
+		"difference": differenceMessage(difference(round{}, 0, Standing{}, 0, inUse, &lineage{}, []record{r})),
 	} {
 		l.Hear("b1", offerMessage(r))
 		if allocations := testing.AllocsPerRun(10, func() { l.Hear("b1", message) }); allocations > 100 {
