@@ -35,6 +35,8 @@ const (
 	ChargeDetails
 	// Matters are the settings in the policy list, and the shares that let someone suggest.
 	Matters
+	// ClosedDaysApart is a checkpoint whose closed days of the pool's draws are in rows of their own.
+	ClosedDaysApart
 )
 
 // features is the one table of what each format turns on. A released format gets no more rows.
@@ -47,8 +49,9 @@ var features = map[Feature]struct {
 	Extensions:   {"a new field of a stored record", 13},
 	ChosenPlaces: {"a place that outlasts a concurrent move", 13},
 
-	ChargeDetails: {"saying whom a model call is for", 13},
-	Matters:       {"a matter, a refiling or a share that lets someone suggest", 13},
+	ChargeDetails:   {"saying whom a model call is for", 13},
+	Matters:         {"a matter, a refiling or a share that lets someone suggest", 13},
+	ClosedDaysApart: {"a checkpoint that writes each closed day once", 13},
 }
 
 // Format is the one that turns the feature on.
