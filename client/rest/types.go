@@ -131,11 +131,19 @@ type CellView struct {
 }
 
 type ChargeAnswer struct {
-	Doc    string `json:"doc"`
-	ID     string `json:"id"`
-	Tokens int64  `json:"tokens"`
-	Call   string `json:"call,omitzero"` // the ID of the model call that this pays for; id is the same if it led to no edit
-	Model  string `json:"model,omitzero"`
+	Doc        string    `json:"doc"`
+	ID         string    `json:"id"`
+	Tokens     int64     `json:"tokens"`
+	Call       string    `json:"call,omitzero"` // the ID of the model call that this pays for; id is the same if it led to no edit
+	Model      string    `json:"model,omitzero"`
+	Time       time.Time `json:"time,omitzero"`   // of the edit, or of the model call's hold; absent from before format 13
+	Matter     string    `json:"matter,omitzero"` // that the document was in at that time
+	For        string    `json:"for,omitzero"`    // the model call's header Quillmesh-For
+	Input      int64     `json:"input,omitzero"`  // a model call has this and the next four, which add up to tokens
+	CacheRead  int64     `json:"cache_read,omitzero"`
+	CacheWrite int64     `json:"cache_write,omitzero"`
+	Output     int64     `json:"output,omitzero"`
+	Unknown    int64     `json:"unknown,omitzero"` // charged without a usage from the provider
 }
 
 type ClauseAnswer struct {
@@ -334,6 +342,17 @@ type Field struct {
 	Value    string `json:"value,omitzero"`     // what a reference should read, if its text is out of date
 }
 
+type FilingAnswer struct {
+	Matter   string   `json:"matter"`            // empty if it is in none
+	Conflict bool     `json:"conflict,omitzero"` // refilings have raced, and it needs the rights of each matter until the next
+	AlsoIn   []string `json:"also_in,omitzero"`  // the other matters of such a race
+	Stale    bool     `json:"stale"`
+}
+
+type FilingRequest struct {
+	Matter string `json:"matter"`
+}
+
 type FinishSignInRequest struct {
 	Redirect string `json:"redirect"` // as it was at the beginning
 	Secret   string `json:"secret"`   // from the beginning
@@ -511,13 +530,23 @@ type ListedHold struct {
 	Model       string    `json:"model,omitzero"` // present if the hold is owed for a model call, and so can only become a charge
 }
 
+type ListedMatter struct {
+	ID         string       `json:"id"`
+	Title      string       `json:"title"`
+	Client     string       `json:"client"`
+	Team       []TeamMember `json:"team"`
+	Restricted bool         `json:"restricted"`
+	Providers  *[]string    `json:"providers,omitzero"` // absent if all are allowed
+	Conflict   bool         `json:"conflict,omitzero"`  // changes have raced, and this is the strictest of them until the next
+}
+
 type ListedShare struct {
 	ID    string    `json:"id"`
 	By    string    `json:"by"`
 	At    time.Time `json:"at"`
 	Name  string    `json:"name,omitzero"`  // a person or an agent
 	Group string    `json:"group,omitzero"` // or a group
-	Role  string    `json:"role"`           // reader or editor; it never raises the role of a credential
+	Role  string    `json:"role"`           // reader, suggester or editor; it never raises the role of a credential
 }
 
 type ListedWall struct {
@@ -540,6 +569,31 @@ type Match struct {
 	Label   string `json:"label,omitzero"` // the computed number of the paragraph in which it starts
 }
 
+type MatterAnswer struct {
+	ID         string       `json:"id"`
+	Title      string       `json:"title"`
+	Client     string       `json:"client"`
+	Team       []TeamMember `json:"team"`
+	Restricted bool         `json:"restricted"`
+	Providers  *[]string    `json:"providers,omitzero"` // absent if all are allowed
+	Conflict   bool         `json:"conflict,omitzero"`  // changes have raced, and this is the strictest of them until the next
+	Stale      bool         `json:"stale"`
+}
+
+type MatterSettings struct {
+	Title      string       `json:"title,omitzero"`
+	Client     string       `json:"client,omitzero"`
+	Team       []TeamMember `json:"team,omitzero"`
+	Restricted bool         `json:"restricted,omitzero"` // nobody outside the team may read its documents
+	Providers  *[]string    `json:"providers,omitzero"`  // those that its documents' model calls may go to; all if absent
+}
+
+type MattersAnswer struct {
+	Matters []ListedMatter `json:"matters"`
+	Next    string         `json:"next,omitzero"` // the after of the next page; absent on the last
+	Stale   bool           `json:"stale"`
+}
+
 type MeAnswer struct {
 	Name        string   `json:"name"` // with which the caller's IDs must begin; empty without security
 	Role        string   `json:"role"`
@@ -549,7 +603,7 @@ type MeAnswer struct {
 	Author      string   `json:"author,omitzero"` // of the caller's edits
 	Groups      []string `json:"groups,omitzero"`
 	MayEdit     *bool    `json:"may_edit,omitzero"`     // the document in the query
-	SuggestOnly bool     `json:"suggest_only,omitzero"` // the credential may suggest and comment, and not change the text
+	SuggestOnly bool     `json:"suggest_only,omitzero"` // the credential may suggest and comment, and not change the text, of any document or of the one in the query
 }
 
 type Member struct {
@@ -1042,7 +1096,7 @@ type ShardStatus struct {
 type ShareRequest struct {
 	Name  string `json:"name,omitzero"`  // a person or an agent
 	Group string `json:"group,omitzero"` // or a group
-	Role  string `json:"role"`           // reader or editor; it never raises the role of a credential
+	Role  string `json:"role"`           // reader, suggester or editor; it never raises the role of a credential
 }
 
 type SharesAnswer struct {
@@ -1120,14 +1174,21 @@ type SpendAnswer struct {
 }
 
 type SpendRow struct {
-	Day      time.Time `json:"day"`
-	Doc      string    `json:"doc,omitzero"`
-	Agent    string    `json:"agent,omitzero"`
-	Model    string    `json:"model,omitzero"` // absent for tokens that an agent declared
-	Tokens   int64     `json:"tokens"`
-	Charges  int64     `json:"charges"`  // how many rows of the ledger this adds up
-	Measured int64     `json:"measured"` // the tokens that the gateway charged for model calls
-	Declared int64     `json:"declared"` // the rest of the tokens, for which there is only an agent's word
+	Day        time.Time `json:"day"`
+	Doc        string    `json:"doc,omitzero"`
+	Agent      string    `json:"agent,omitzero"`
+	Model      string    `json:"model,omitzero"`  // absent for tokens that an agent declared
+	Matter     string    `json:"matter,omitzero"` // that the document was in when it was charged
+	For        string    `json:"for,omitzero"`    // the header Quillmesh-For of model calls
+	Tokens     int64     `json:"tokens"`
+	Charges    int64     `json:"charges"`  // how many rows of the ledger this adds up
+	Measured   int64     `json:"measured"` // the tokens that the gateway charged for model calls
+	Declared   int64     `json:"declared"` // the rest of the tokens, for which there is only an agent's word
+	Input      int64     `json:"input"`    // a model's input, without what was cached
+	CacheRead  int64     `json:"cache_read"`
+	CacheWrite int64     `json:"cache_write"`
+	Output     int64     `json:"output"`  // with the model's reasoning
+	Unknown    int64     `json:"unknown"` // charged for a model call without a usage from its provider
 }
 
 type Spender struct {
@@ -1285,6 +1346,12 @@ type TableView struct {
 	Borders bool      `json:"borders"`
 }
 
+type TeamMember struct {
+	Name  string `json:"name,omitzero"`  // a person or an agent
+	Group string `json:"group,omitzero"` // or a group
+	Role  string `json:"role"`           // reader, suggester or editor; it never raises the role of a credential
+}
+
 type Thread struct {
 	ID         string    `json:"id"`
 	Author     string    `json:"author"`
@@ -1379,6 +1446,10 @@ type UsageAnswer struct {
 type VersionsAnswer struct {
 	Versions []Dated `json:"versions"`
 	Stale    bool    `json:"stale"`
+}
+
+type WaitingAnswer struct {
+	Waiting []string `json:"waiting"` // the sites that do not have it yet. They may serve old text under the old rights, and acknowledge nothing under them
 }
 
 type WallRequest struct {

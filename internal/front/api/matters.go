@@ -19,7 +19,7 @@ import (
 type matterSettings struct {
 	Title      string          `json:"title,omitzero"`
 	Client     string          `json:"client,omitzero"`
-	Team       []access.Member `json:"team,omitzero"`
+	Team       []access.TeamMember `json:"team,omitzero"`
 	Restricted bool            `json:"restricted,omitzero" jsonschema:"nobody outside the team may read its documents"`
 	Providers  *[]string       `json:"providers,omitzero" jsonschema:"those that its documents' model calls may go to; all if absent"`
 }
@@ -28,7 +28,7 @@ type listedMatter struct {
 	ID         string          `json:"id"`
 	Title      string          `json:"title"`
 	Client     string          `json:"client"`
-	Team       []access.Member `json:"team"`
+	Team       []access.TeamMember `json:"team"`
 	Restricted bool            `json:"restricted"`
 	Providers  *[]string       `json:"providers,omitzero" jsonschema:"absent if all are allowed"`
 	Conflict   bool            `json:"conflict,omitzero" jsonschema:"changes have raced, and this is the strictest of them until the next"`
@@ -157,7 +157,7 @@ func (s *server) setMatter(c *call) error {
 	var request struct { // as matterSettings, but it tells what is absent
 		Title      *string         `json:"title"`
 		Client     *string         `json:"client"`
-		Team       []access.Member `json:"team"`
+		Team       []access.TeamMember `json:"team"`
 		Restricted *bool           `json:"restricted"`
 		Providers  []string        `json:"providers"`
 	}

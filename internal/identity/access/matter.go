@@ -33,13 +33,13 @@ var errRole = errors.New("role must be reader, suggester or editor")
 // Matter is all the settings of one.
 type Matter struct {
 	Title, Client string
-	Team          []Member
+	Team          []TeamMember
 	Restricted    bool
 	Providers     []string // nil allows all
 }
 
-// Member is a name or a group on a team. Its spelling counts, as in a share.
-type Member struct {
+// TeamMember is a name or a group on a team. Its spelling counts, as in a share.
+type TeamMember struct {
 	Name  string    `json:"name,omitzero" jsonschema:"a person or an agent"`
 	Group string    `json:"group,omitzero" jsonschema:"or a group"`
 	Role  auth.Role `json:"role" jsonschema:"reader, suggester or editor; it never raises the role of a credential"`
@@ -71,7 +71,7 @@ func (m Matter) Check() error {
 	return nil
 }
 
-func (m Member) check() error {
+func (m TeamMember) check() error {
 	switch {
 	case (m.Name == "") == (m.Group == ""):
 		return errors.New("each member of a team has either a name or a group")
@@ -83,7 +83,7 @@ func (m Member) check() error {
 	return auth.CheckName(m.Name)
 }
 
-func (m Member) subject() subject { return subject{cmp.Or(m.Name, m.Group), m.Name == ""} }
+func (m TeamMember) subject() subject { return subject{cmp.Or(m.Name, m.Group), m.Name == ""} }
 
 // Equal compares everything.
 func (m Matter) Equal(other Matter) bool {
@@ -103,7 +103,7 @@ func (m Matter) Narrowed(other Matter) Matter {
 	for _, member := range other.Team {
 		levels[member.subject()] = levelOf(member.Role)
 	}
-	var team []Member
+	var team []TeamMember
 	for _, member := range m.Team {
 		if member.Role = levelRoles[min(levelOf(member.Role), levels[member.subject()])]; member.Role != "" {
 			team = append(team, member)

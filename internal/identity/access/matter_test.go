@@ -33,7 +33,7 @@ func (t *Table) levelOf(g *auth.Grant, doc string) (given level) {
 
 func TestTeamsRestrictionsAndRefilings(t *testing.T) {
 	var table Table
-	team := []Member{{Name: "ann", Role: Suggester}, {Group: "tax", Role: auth.Editor}}
+	team := []TeamMember{{Name: "ann", Role: Suggester}, {Group: "tax", Role: auth.Editor}}
 	table.set(matterSetting("acme", Matter{Team: team, Restricted: true}), false)
 	table.set(matterSetting("bolt", Matter{Team: team}), false)
 	for _, doc := range []string{"acme.lease", "letter", "bolt.will"} {
@@ -67,7 +67,7 @@ func TestTeamsRestrictionsAndRefilings(t *testing.T) {
 
 func randomMatter(random *rand.Rand) Matter {
 	m := Matter{Restricted: random.IntN(2) == 0, Providers: [][]string{nil, {}, {"a"}, {"a", "b"}}[random.IntN(4)]}
-	for _, member := range []Member{{Name: "ann"}, {Group: "tax"}} {
+	for _, member := range []TeamMember{{Name: "ann"}, {Group: "tax"}} {
 		if member.Role = levelRoles[random.IntN(len(levelRoles))]; member.Role != "" {
 			m.Team = append(m.Team, member)
 		}
@@ -127,7 +127,7 @@ func TestAVoidChangeOnlyNarrows(t *testing.T) {
 		replaces, depth := table.Standing(s.Key).Next()
 		table.ApplySetting(SettingChange{s, latest.Change{ID: rand.Uint64(), Tag: rand.Uint64(), Depth: depth, Void: true}, replaces})
 	}
-	eve := []Member{{Name: "eve", Role: auth.Editor}}
+	eve := []TeamMember{{Name: "eve", Role: auth.Editor}}
 	table.set(matterSetting("acme", Matter{Restricted: true}), false)
 	table.set(matterSetting("open", Matter{Team: eve}), false)
 	void(matterSetting("acme", Matter{Team: eve}))

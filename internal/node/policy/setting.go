@@ -44,7 +44,7 @@ func decodeSetting(r record) (record, error) {
 	}
 	value.Team = slices.Grow(value.Team, len(matter.GetTeam()))
 	for _, member := range matter.GetTeam() {
-		value.Team = append(value.Team, access.Member{Name: member.Name, Group: member.Group, Role: auth.Role(member.Role)})
+		value.Team = append(value.Team, access.TeamMember{Name: member.Name, Group: member.Group, Role: auth.Role(member.Role)})
 	}
 	r.maker = &maker{ID: by.GetId(), Name: by.GetName(), Issued: time.Unix(0, by.GetIssuedNs()), Groups: by.GetGroups(), Lifted: by.GetLiftedWalls(), Restore: by.GetRestore()}
 	r.shutsOut, r.fence.IfMatch = true, m.IfMatch

@@ -17,9 +17,9 @@ func matterOf(id string, m access.Matter) *access.Setting {
 	return &access.Setting{Key: access.Key{Kind: access.OfMatter, Name: id}, Matter: m}
 }
 
-func teamOf(role auth.Role, names ...string) (team []access.Member) {
+func teamOf(role auth.Role, names ...string) (team []access.TeamMember) {
 	for _, name := range names {
-		team = append(team, access.Member{Name: name, Role: role})
+		team = append(team, access.TeamMember{Name: name, Role: role})
 	}
 	return team
 }
@@ -155,7 +155,7 @@ func fill(d *disk, from, to int) {
 		random := rand.New(rand.NewPCG(uint64(i), 0))
 		m := access.Matter{Title: fmt.Sprint("The sale of plot ", i), Client: fmt.Sprint("client-", i/10), Restricted: i%10 == 0}
 		for range 8 {
-			m.Team = append(m.Team, access.Member{Name: fmt.Sprint("person", random.IntN(30_000)), Role: auth.Editor})
+			m.Team = append(m.Team, access.TeamMember{Name: fmt.Sprint("person", random.IntN(30_000)), Role: auth.Editor})
 		}
 		r, _ := scratch.newSetting(*matterOf(fmt.Sprint("matter-", i), m), Fence{Key: "k"}, administrator)
 		d.values[string(r.key())] = r.encoded

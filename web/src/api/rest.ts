@@ -169,12 +169,25 @@ export interface CellView {
 }
 
 export interface ChargeAnswer {
+  cache_read?: number;
+  cache_write?: number;
   /** the ID of the model call that this pays for; id is the same if it led to no edit */
   call?: string;
   doc: string;
+  /** the model call's header Quillmesh-For */
+  for?: string;
   id: string;
+  /** a model call has this and the next four, which add up to tokens */
+  input?: number;
+  /** that the document was in at that time */
+  matter?: string;
   model?: string;
+  output?: number;
+  /** of the edit, or of the model call's hold; absent from before format 13 */
+  time?: string;
   tokens: number;
+  /** charged without a usage from the provider */
+  unknown?: number;
 }
 
 export interface ClauseAnswer {
@@ -427,6 +440,20 @@ export interface Field {
   value?: string;
 }
 
+export interface FilingAnswer {
+  /** the other matters of such a race */
+  also_in?: string[];
+  /** refilings have raced, and it needs the rights of each matter until the next */
+  conflict?: boolean;
+  /** empty if it is in none */
+  matter: string;
+  stale: boolean;
+}
+
+export interface FilingRequest {
+  matter: string;
+}
+
 export interface FinishSignInRequest {
   code: string;
   /** as it was at the beginning */
@@ -651,6 +678,18 @@ export interface ListedHold {
   tokens: number;
 }
 
+export interface ListedMatter {
+  client: string;
+  /** changes have raced, and this is the strictest of them until the next */
+  conflict?: boolean;
+  id: string;
+  /** absent if all are allowed */
+  providers?: string[];
+  restricted: boolean;
+  team: TeamMember[];
+  title: string;
+}
+
 export interface ListedShare {
   at: string;
   by: string;
@@ -659,7 +698,7 @@ export interface ListedShare {
   id: string;
   /** a person or an agent */
   name?: string;
-  /** reader or editor; it never raises the role of a credential */
+  /** reader, suggester or editor; it never raises the role of a credential */
   role: string;
 }
 
@@ -686,6 +725,36 @@ export interface Match {
   to: number;
 }
 
+export interface MatterAnswer {
+  client: string;
+  /** changes have raced, and this is the strictest of them until the next */
+  conflict?: boolean;
+  id: string;
+  /** absent if all are allowed */
+  providers?: string[];
+  restricted: boolean;
+  stale: boolean;
+  team: TeamMember[];
+  title: string;
+}
+
+export interface MatterSettings {
+  client?: string;
+  /** those that its documents' model calls may go to; all if absent */
+  providers?: string[];
+  /** nobody outside the team may read its documents */
+  restricted?: boolean;
+  team?: TeamMember[];
+  title?: string;
+}
+
+export interface MattersAnswer {
+  matters: ListedMatter[];
+  /** the after of the next page; absent on the last */
+  next?: string;
+  stale: boolean;
+}
+
 export interface MeAnswer {
   /** of the caller's edits */
   author?: string;
@@ -699,7 +768,7 @@ export interface MeAnswer {
   real_name?: string;
   role: string;
   secure: boolean;
-  /** the credential may suggest and comment, and not change the text */
+  /** the credential may suggest and comment, and not change the text, of any document or of the one in the query */
   suggest_only?: boolean;
 }
 
@@ -1294,7 +1363,7 @@ export interface ShareRequest {
   group?: string;
   /** a person or an agent */
   name?: string;
-  /** reader or editor; it never raises the role of a credential */
+  /** reader, suggester or editor; it never raises the role of a credential */
   role: string;
 }
 
@@ -1393,17 +1462,29 @@ export interface SpendAnswer {
 
 export interface SpendRow {
   agent?: string;
+  cache_read: number;
+  cache_write: number;
   /** how many rows of the ledger this adds up */
   charges: number;
   day: string;
   /** the rest of the tokens, for which there is only an agent's word */
   declared: number;
   doc?: string;
+  /** the header Quillmesh-For of model calls */
+  for?: string;
+  /** a model's input, without what was cached */
+  input: number;
+  /** that the document was in when it was charged */
+  matter?: string;
   /** the tokens that the gateway charged for model calls */
   measured: number;
   /** absent for tokens that an agent declared */
   model?: string;
+  /** with the model's reasoning */
+  output: number;
   tokens: number;
+  /** charged for a model call without a usage from its provider */
+  unknown: number;
 }
 
 export interface Spender {
@@ -1606,6 +1687,15 @@ export interface TableView {
   widths: number[];
 }
 
+export interface TeamMember {
+  /** or a group */
+  group?: string;
+  /** a person or an agent */
+  name?: string;
+  /** reader, suggester or editor; it never raises the role of a credential */
+  role: string;
+}
+
 export interface Thread {
   agent: boolean;
   author: string;
@@ -1728,6 +1818,11 @@ export interface UsageAnswer {
 export interface VersionsAnswer {
   stale: boolean;
   versions: Dated[];
+}
+
+export interface WaitingAnswer {
+  /** the sites that do not have it yet. They may serve old text under the old rights, and acknowledge nothing under them */
+  waiting: string[];
 }
 
 export interface WallRequest {

@@ -252,11 +252,19 @@ CellView = TypedDict("CellView", {
 })
 
 ChargeAnswer = TypedDict("ChargeAnswer", {
+    "cache_read": NotRequired[int],
+    "cache_write": NotRequired[int],
     "call": NotRequired[str],
     "doc": str,
+    "for": NotRequired[str],
     "id": str,
+    "input": NotRequired[int],
+    "matter": NotRequired[str],
     "model": NotRequired[str],
+    "output": NotRequired[int],
+    "time": NotRequired[str],
     "tokens": int,
+    "unknown": NotRequired[int],
 })
 
 Reply = TypedDict("Reply", {
@@ -576,6 +584,17 @@ EditRequest = TypedDict("EditRequest", {
     "tokens": NotRequired[int],
 })
 
+FilingAnswer = TypedDict("FilingAnswer", {
+    "also_in": NotRequired[list[str]],
+    "conflict": NotRequired[bool],
+    "matter": str,
+    "stale": bool,
+})
+
+FilingRequest = TypedDict("FilingRequest", {
+    "matter": str,
+})
+
 FinishSignInRequest = TypedDict("FinishSignInRequest", {
     "code": str,
     "redirect": str,
@@ -723,6 +742,22 @@ ListView = TypedDict("ListView", {
     "labels": list[str],
 })
 
+TeamMember = TypedDict("TeamMember", {
+    "group": NotRequired[str],
+    "name": NotRequired[str],
+    "role": str,
+})
+
+ListedMatter = TypedDict("ListedMatter", {
+    "client": str,
+    "conflict": NotRequired[bool],
+    "id": str,
+    "providers": NotRequired[list[str]],
+    "restricted": bool,
+    "team": list[TeamMember],
+    "title": str,
+})
+
 ListedShare = TypedDict("ListedShare", {
     "at": str,
     "by": str,
@@ -750,6 +785,31 @@ Match = TypedDict("Match", {
     "label": NotRequired[str],
     "text": str,
     "to": int,
+})
+
+MatterAnswer = TypedDict("MatterAnswer", {
+    "client": str,
+    "conflict": NotRequired[bool],
+    "id": str,
+    "providers": NotRequired[list[str]],
+    "restricted": bool,
+    "stale": bool,
+    "team": list[TeamMember],
+    "title": str,
+})
+
+MatterSettings = TypedDict("MatterSettings", {
+    "client": NotRequired[str],
+    "providers": NotRequired[list[str]],
+    "restricted": NotRequired[bool],
+    "team": NotRequired[list[TeamMember]],
+    "title": NotRequired[str],
+})
+
+MattersAnswer = TypedDict("MattersAnswer", {
+    "matters": list[ListedMatter],
+    "next": NotRequired[str],
+    "stale": bool,
 })
 
 MeAnswer = TypedDict("MeAnswer", {
@@ -1208,13 +1268,20 @@ SliceAnswer = TypedDict("SliceAnswer", {
 
 SpendRow = TypedDict("SpendRow", {
     "agent": NotRequired[str],
+    "cache_read": int,
+    "cache_write": int,
     "charges": int,
     "day": str,
     "declared": int,
     "doc": NotRequired[str],
+    "for": NotRequired[str],
+    "input": int,
+    "matter": NotRequired[str],
     "measured": int,
     "model": NotRequired[str],
+    "output": int,
     "tokens": int,
+    "unknown": int,
 })
 
 SpendAnswer = TypedDict("SpendAnswer", {
@@ -1390,6 +1457,10 @@ UsageAnswer = TypedDict("UsageAnswer", {
 VersionsAnswer = TypedDict("VersionsAnswer", {
     "stale": bool,
     "versions": list[Dated],
+})
+
+WaitingAnswer = TypedDict("WaitingAnswer", {
+    "waiting": list[str],
 })
 
 WallRequest = TypedDict("WallRequest", {
