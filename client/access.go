@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-// Share lets a name or a group read or edit one document. Its ID is the caller's choice, and cannot be used again.
+// Share lets a name or a group read, suggest in or edit one document. Its ID is the caller's choice, and cannot be used again.
 type Share struct {
 	ID    string `json:"id"`
 	Name  string `json:"name,omitempty"`

@@ -13,6 +13,8 @@ import (
 // The codes that a program is most likely to act on. docs/api.md lists them all.
 const (
 	NoSuchDocument = "no_such_document"
+	NoSuchMatter   = "no_such_matter"
+	ProviderBarred = "provider_barred"
 	Exists         = "exists"
 	IDReused       = "id_reused"
 	VersionTooOld  = "version_too_old"

@@ -9,7 +9,7 @@ import (
 	"net/url"
 )
 
-// ETag names one version of a setting: a title, a budget, a legal hold or the pool's limit.
+// ETag names one version of a setting: a title, a budget, a legal hold, a matter, a filing or the pool's limit.
 //
 // A call that changes one names the version that it replaces: the one given to [Client.IfMatch], or else the one that it finds.
 // If the setting has changed since, the call does nothing, and its error has the code [Changed].

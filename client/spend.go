@@ -47,9 +47,10 @@ func (v Conditional) SetBudget(ctx context.Context, doc string, limits Limits) e
 // SpendQuery chooses the charges to add up. The zero value is all of today's, by document, agent and model.
 type SpendQuery struct {
 	Doc, Agent, Model string
+	Matter            string // its team may ask
 	Day               string // the last day
 	Days              int    // how many, up to that one
-	By                string // some of "doc", "agent" and "model", with commas between them, or just "day"
+	By                string // some of "doc", "agent", "model", "matter" and "for", with commas between them, or just "day"
 }
 
 // SpendRow is the sum of some of one day's charges.
@@ -58,11 +59,19 @@ type SpendRow struct {
 	Doc     string `json:"doc,omitempty"`
 	Agent   string `json:"agent,omitempty"`
 	Model   string `json:"model,omitempty"`
+	Matter  string `json:"matter,omitempty"`
+	For     string `json:"for,omitempty"`
 	Tokens  int64  `json:"tokens"`
 	Charges int64  `json:"charges"`
 	// Tokens is the sum of what the gateway Measured, and what agents only Declared.
 	Measured int64 `json:"measured"`
 	Declared int64 `json:"declared"`
+	// These add up to Measured.
+	Input      int64 `json:"input"`
+	CacheRead  int64 `json:"cache_read"`
+	CacheWrite int64 `json:"cache_write"`
+	Output     int64 `json:"output"`
+	Unknown    int64 `json:"unknown"`
 }
 
 func (q SpendQuery) request(more url.Values) request {
@@ -71,7 +80,7 @@ func (q SpendQuery) request(more url.Values) request {
 	if q.Doc != "" {
 		r.path = docPath(q.Doc) + "/spend"
 	}
-	for name, value := range map[string]string{"agent": q.Agent, "model": q.Model, "day": q.Day, "by": q.By} {
+	for name, value := range map[string]string{"agent": q.Agent, "model": q.Model, "matter": q.Matter, "day": q.Day, "by": q.By} {
 		setIfAny(r.query, name, value)
 	}
 	for name := range more {

@@ -16,7 +16,7 @@ import (
 
 // Patterns are the routes that Handler answers, for mounting on another ServeMux.
 // None needs a credential: the pages hold no data, and sign in by themselves.
-var Patterns = []string{"GET /{$}", "GET /d/{doc}", "GET /cluster", "GET /access", "GET /spend", "GET /offline.js", "GET /assets/{file}"}
+var Patterns = []string{"GET /{$}", "GET /d/{doc}", "GET /cluster", "GET /access", "GET /matters", "GET /spend", "GET /offline.js", "GET /assets/{file}"}
 
 // Handler serves the pages. origins, which may be nil, gives the URLs beyond this node's
 // own that a page may call: the other nodes, for when this one fails.
@@ -51,7 +51,7 @@ func Handler(origins func() []string) http.Handler {
 }
 
 var (
-	pagePath  = regexp.MustCompile(`^/(|cluster|access|spend|d/[a-z0-9][a-z0-9._-]*)$`)
+	pagePath  = regexp.MustCompile(`^/(|cluster|access|matters|spend|d/[a-z0-9][a-z0-9._-]*)$`)
 	plainHost = regexp.MustCompile(`^[A-Za-z0-9.-]+(:[0-9]+)?$`)
 )
 

@@ -47,7 +47,7 @@ func addShareCommand() {
 	}).Flags()
 	flags.StringVar(&share.Name, "name", "", "share it with this person or agent")
 	flags.StringVar(&share.Group, "group", "", "share it with this group")
-	flags.StringVar(&share.Role, "role", "reader", "reader or editor")
+	flags.StringVar(&share.Role, "role", "reader", "reader, suggester or editor")
 	flags.StringVar(&end, "end", "", "the ID of a share to end, with any that repeat it")
 	command.MarkFlagsMutuallyExclusive("name", "group", "end")
 }

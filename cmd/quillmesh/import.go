@@ -26,20 +26,32 @@ func init() {
 		replace  bool
 		base     string
 		parallel int
+
+		matters, restricted bool
 	)
 	command := &cobra.Command{
 		Use: "import DOC FILE", Short: "Create a document from a .docx or a text file, or many from a folder", Args: cobra.ExactArgs(2),
 		Long: `Create a document from a .docx or a text file, or from standard input for -.
 
 If FILE is a folder, each .docx in it, or below it, becomes a document whose name begins with DOC.
-The files that are refused are listed. Run the same command again to go on after a break. --timeout is then for each file.`,
+The files that are refused are listed. Run the same command again to go on after a break. --timeout is then for each file.
+
+With --matters, each folder in that folder becomes a matter whose ID begins with DOC, and gets its files.`,
 	}
 	flags := addClientCommand(command, time.Minute, func(ctx context.Context, c *client.Client, args []string) error {
-		if info, err := os.Stat(args[1]); err == nil && info.IsDir() {
+		info, err := os.Stat(args[1])
+		isFolder := err == nil && info.IsDir()
+		if matters && !isFolder || restricted && !matters {
+			return errors.New("--matters needs a folder, and --restricted needs --matters")
+		}
+		if isFolder {
 			if replace || base != "" {
 				return errors.New("a folder can only make new documents: leave out --replace and --base")
 			}
 			timeout, _ := command.Flags().GetDuration("timeout") // Every client command has it.
+			if matters {
+				return (&mattersImport{c, args[0], args[1], restricted, parallel, timeout}).run(command.Context())
+			}
 			return (&folderImport{client: c, prefix: args[0], folder: args[1], parallel: parallel, timeout: timeout}).run(command.Context())
 		}
 		if err := checkFormat(args[1]); err != nil {
@@ -67,6 +79,10 @@ The files that are refused are listed. Run the same command again to go on after
 	// of the export, to bring such a file back. Not measured; see journal/decisions/editor-identity.md.
 	flags.BoolVar(&replace, "replace", false, "edit the words in which the file differs from the text at --base")
 	flags.StringVar(&base, "base", "", "the version that the file was exported from")
+	// --matters and --restricted are off because they need an administrator, and a folder for each matter; turn them on to bring in
+	// a firm's files. See journal/decisions/matters.md.
+	flags.BoolVar(&matters, "matters", false, "make a matter of each folder in the folder")
+	flags.BoolVar(&restricted, "restricted", false, "restrict each new matter to you, until you give it its team")
 	flags.IntVar(&parallel, "parallel", 8, "how many of a folder's files to import at once")
 }
 

@@ -35,6 +35,8 @@ type folderImport struct {
 	imported, earlier, refused atomic.Int64
 }
 
+var errNoFiles = errors.New("has no files")
+
 var prefixForm = regexp.MustCompile(`^[a-z0-9][a-z0-9._-]{0,63}$`)
 
 func (f *folderImport) run(ctx context.Context) error {
@@ -50,7 +52,7 @@ func (f *folderImport) run(ctx context.Context) error {
 	}
 	total := len(paths) + int(f.refused.Load())
 	if total == 0 {
-		return fmt.Errorf("%s has no files", f.folder)
+		return fmt.Errorf("%s %w", f.folder, errNoFiles)
 	}
 	if err := f.nameFolders(ctx, paths); err != nil {
 		return err
@@ -91,8 +93,7 @@ func (f *folderImport) list(ctx context.Context) (paths []string, err error) {
 	}
 	err = filepath.WalkDir(root, func(whole string, entry fs.DirEntry, unreadable error) error {
 		path, _ := filepath.Rel(root, whole) // It lies within.
-		name := filepath.Base(path)
-		hidden := path != "." && strings.HasPrefix(name, ".") || strings.HasPrefix(name, "~$")
+		hidden := path != "." && isHidden(filepath.Base(path))
 		switch {
 		case unreadable != nil:
 			f.refuse(path, unreadable)
@@ -105,6 +106,8 @@ func (f *folderImport) list(ctx context.Context) (paths []string, err error) {
 	})
 	return paths, err
 }
+
+func isHidden(name string) bool { return strings.HasPrefix(name, ".") || strings.HasPrefix(name, "~$") }
 
 // nameFolders settles each folder's prefix, and tells of those that someone who raises a wall could not guess.
 func (f *folderImport) nameFolders(ctx context.Context, paths []string) error {
@@ -128,7 +131,7 @@ func (f *folderImport) documents(ctx context.Context) (names []string, err error
 	start := f.prefix + "."
 	for after := start; strings.HasPrefix(after, start); {
 		var page []string
-		asking, cancel := f.withTimeout(ctx)
+		asking, cancel := withTimeout(ctx, f.timeout)
 		page, after, err = f.client.List(asking, after, pageSize)
 		cancel()
 		if err != nil {
@@ -139,9 +142,9 @@ func (f *folderImport) documents(ctx context.Context) (names []string, err error
 	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, start) }), nil
 }
 
-func (f *folderImport) withTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
-	if f.timeout > 0 {
-		return context.WithTimeout(ctx, f.timeout)
+func withTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	if timeout > 0 {
+		return context.WithTimeout(ctx, timeout)
 	}
 	return context.WithCancel(ctx)
 }
@@ -157,7 +160,7 @@ func (f *folderImport) importFile(ctx context.Context, path string) error {
 		return err
 	}
 	interrupted := ctx.Err
-	ctx, cancel := f.withTimeout(ctx)
+	ctx, cancel := withTimeout(ctx, f.timeout)
 	defer cancel()
 	doc, found, err := f.find(ctx, path, file)
 	count := &f.earlier

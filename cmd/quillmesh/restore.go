@@ -30,6 +30,7 @@ It deletes nothing, leaves alone a document that has other text, and goes on pas
 
 An administrator's restore keeps who wrote each passage and who named each version, unless the zip was made
 by version 0.1. With another credential the words become that person's work, and named versions are refused.
+Matters are set before any text. You are on each restricted one's team until a run has finished.
 
 ` + zipLacks + `
 So first raise the walls, revoke again what was revoked, and lower the pool's limit for the day by what was already spent.`,
@@ -64,10 +65,17 @@ func restoreBackup(ctx context.Context, c *client.Client, name string, key *back
 			return fmt.Errorf("%s is not a Quillmesh backup: %q is larger than any document", name, file.Name)
 		}
 	}
-	return restoreDocuments(ctx, c, archive)
+	matters, err := readMatters(ctx, c, archive)
+	if err == nil {
+		err = matters.begin(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	return errors.Join(restoreDocuments(ctx, c, archive, matters), matters.finish(ctx))
 }
 
-func restoreDocuments(ctx context.Context, c *client.Client, archive *zip.Reader) error {
+func restoreDocuments(ctx context.Context, c *client.Client, archive *zip.Reader, matters *matterRestorer) error {
 	administrator, err := c.IsAdministrator(ctx)
 	if err != nil {
 		return err
@@ -75,7 +83,7 @@ func restoreDocuments(ctx context.Context, c *client.Client, archive *zip.Reader
 	docs, damage := documentsIn(archive)
 	var failures []error
 	for _, file := range docs {
-		err := (&restorer{c, archive, path.Base(file), administrator}).restore(ctx)
+		err := (&restorer{c, archive, path.Base(file), administrator, matters}).restore(ctx)
 		if err != nil {
 			failures = append(failures, fmt.Errorf("%s: %w", file, err))
 		}
@@ -112,7 +120,7 @@ func documentsIn(archive *zip.Reader) (files []string, damage error) {
 		folder, name, _ := strings.Cut(file.Name, "/")
 		_, listed := manifest.Docs[name]
 		switch {
-		case file.Name == "manifest.json", strings.HasSuffix(file.Name, "/"), folder == "ledger":
+		case file.Name == "manifest.json", file.Name == mattersFile, strings.HasSuffix(file.Name, "/"), folder == "ledger":
 		case folder == "versions": // Their document may have been erased during the backup.
 		case listed && (folder == "docs" || folder == "authors"):
 		default:
@@ -129,6 +137,7 @@ type restorer struct {
 	doc     string
 	// administrator may write in others' names.
 	administrator bool
+	matters       *matterRestorer
 }
 
 var (
@@ -171,6 +180,9 @@ func (r *restorer) restoreText(ctx context.Context, passages []client.Passage) e
 		return err
 	}
 	if _, err := r.client.Create(ctx, r.doc); err != nil {
+		return err
+	}
+	if err := r.matters.file(ctx, r.doc); err != nil {
 		return err
 	}
 	now, err := r.client.Read(ctx, r.doc, client.ReadOptions{Fresh: true})

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"strconv"
+	"strings"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
@@ -21,7 +22,8 @@ func init() {
 	command := &cobra.Command{
 		Use: "spend [DOC]", Short: "Add up the tokens spent, by day, document, agent and model", Args: cobra.MaximumNArgs(1),
 		Long: `Add up the tokens spent, by day, document, agent and model.
-MEASURED is what the gateway charged for model calls. DECLARED is the rest, for which there is only an agent's word.`,
+MEASURED is what the gateway charged for model calls. DECLARED is the rest, for which there is only an agent's word.
+CSV also has the input, the cached tokens and the output apart.`,
 		Example: `  quillmesh spend --days 30 --by doc
   quillmesh spend merger --days 7 --csv > merger.csv`,
 	}
@@ -40,9 +42,10 @@ MEASURED is what the gateway charged for model calls. DECLARED is the rest, for 
 	}).Flags()
 	flags.StringVar(&query.Day, "day", "", "the start of the last pool day to show, in RFC 3339 (default: today)")
 	flags.IntVar(&query.Days, "days", 1, "how many days to show")
-	flags.StringVar(&query.By, "by", "doc,agent,model", "what tells a day's rows apart: some of these, or just day")
+	flags.StringVar(&query.By, "by", "doc,agent,model", "what tells a day's rows apart: some of these, matter and for, or just day")
 	flags.StringVar(&query.Agent, "agent", "", "only this agent's tokens")
 	flags.StringVar(&query.Model, "model", "", "only this model's tokens")
+	flags.StringVar(&query.Matter, "matter", "", "only what was charged in this matter")
 	// --csv gives output that a spreadsheet can read. Off because people read this; turn it on for the accounts. Not measured; see
 	// journal/bugs/0.2/spend-15.md.
 	flags.BoolVar(&asCSV, "csv", false, "print CSV")
@@ -54,12 +57,19 @@ func printSpend(ctx context.Context, c *client.Client, query client.SpendQuery) 
 		return err
 	}
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "DAY\tDOC\tAGENT\tMODEL\tTOKENS\tCHARGES\tMEASURED\tDECLARED")
+	billedTo := func(matter, person string) string { // These columns are only for those who ask.
+		if !strings.Contains(query.By, "matter") && !strings.Contains(query.By, "for") {
+			return ""
+		}
+		return "\t" + cmp.Or(matter, "-") + "\t" + cmp.Or(person, "-")
+	}
+	fmt.Fprintln(table, "DAY\tDOC\tAGENT\tMODEL\tTOKENS\tCHARGES\tMEASURED\tDECLARED"+billedTo("MATTER", "FOR"))
 	var all client.SpendRow
 	for _, row := range rows {
 		model := strconv.Quote(cmp.Or(row.Model, "-")) // An agent chose it, so it may hold a terminal's escapes.
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d\t%d\t%d\t%d\n",
-			row.Day, cmp.Or(row.Doc, "-"), cmp.Or(row.Agent, "-"), model[1:len(model)-1], row.Tokens, row.Charges, row.Measured, row.Declared)
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d\t%d\t%d\t%d%s\n",
+			row.Day, cmp.Or(row.Doc, "-"), cmp.Or(row.Agent, "-"), model[1:len(model)-1], row.Tokens, row.Charges, row.Measured, row.Declared,
+			billedTo(row.Matter, row.For))
 		all.Tokens, all.Charges = all.Tokens+row.Tokens, all.Charges+row.Charges
 		all.Measured, all.Declared = all.Measured+row.Measured, all.Declared+row.Declared
 	}

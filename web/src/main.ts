@@ -3,6 +3,7 @@ import { showCluster } from "./pages/cluster";
 import { connect } from "./pages/connect";
 import { showDocuments } from "./pages/documents";
 import { showEditor } from "./pages/editor";
+import { showMatters } from "./pages/matters";
 import { guardPresses } from "./pages/presses";
 import { showSpend } from "./pages/spend";
 import { h, trusted } from "./ui/dom";
@@ -17,6 +18,7 @@ async function start(): Promise<void> {
   if (doc) await showEditor(visit, doc);
   else if (location.pathname === "/cluster") showCluster(visit);
   else if (location.pathname === "/access") showAccess(visit);
+  else if (location.pathname === "/matters") await showMatters(visit);
   else if (location.pathname === "/spend") await showSpend(visit);
   else await showDocuments(visit);
   tellOnArrival();

@@ -34,6 +34,8 @@ const operations: Record<string, () => Promise<unknown>> = {
   liftLegalHold: () => client.changeSetting(`${path}/legal-hold`, { method: "DELETE" }),
   setLimit: () => client.changeSetting("/v1/pool/limit", { method: "PUT", body: { limit: 16_000_000 } }),
   setRetention: () => client.changeSetting("/v1/admin/retention", { method: "PUT", body: { seconds: 86_400_000 } }),
+  setMatter: () => client.setMatter(doc, { title: "Lease" }),
+  refile: () => client.refile(doc, doc),
   share: () => client.share(doc, { id: "s", name: "ann", role: "reader" }),
   unshare: () => client.unshare(doc, "s"),
   raiseWall: () => client.raiseWall({ id: doc, docs: [doc], names: ["ann"] }),

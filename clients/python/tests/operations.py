@@ -20,6 +20,8 @@ OPERATIONS: dict[str, Callable[[Client], object]] = {
     "resolve": lambda c: c.resolve(DOC, "root:1"),
     "reserve": lambda c: c.reserve(DOC, tokens=7, ttl_ms=600_000),
     "release": lambda c: c.release(DOC, SCENE["reservation"]),
+    "setMatter": lambda c: c.set_matter(DOC, {"title": "Lease"}),
+    "refile": lambda c: c.refile(DOC, DOC),
     "read": lambda c: c.read(DOC),
     "outline": lambda c: c.outline(DOC),
     "search": lambda c: c.search(DOC, q="Pay"),

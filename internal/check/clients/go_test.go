@@ -73,8 +73,16 @@ func goCalls(ctx context.Context, c *client.Client, f facts) map[string]func() e
 		"liftLegalHold":  func() error { return c.LiftLegalHold(ctx, doc) },
 		"setLimit":       func() error { return c.SetLimit(ctx, 16_000_000) },
 		"setRetention":   func() error { return c.SetRetention(ctx, 1000*24*time.Hour) },
-		"share":          func() error { return c.Share(ctx, doc, client.Share{ID: "s", Name: "ann", Role: "reader"}) },
-		"unshare":        func() error { return c.Unshare(ctx, doc, "s") },
+		"setMatter": func() error {
+			_, err := c.SetMatter(ctx, doc, client.MatterSettings{Title: "Lease"})
+			return err
+		},
+		"refile": func() error {
+			_, err := c.Refile(ctx, doc, doc)
+			return err
+		},
+		"share":   func() error { return c.Share(ctx, doc, client.Share{ID: "s", Name: "ann", Role: "reader"}) },
+		"unshare": func() error { return c.Unshare(ctx, doc, "s") },
 		"raiseWall": func() error {
 			return c.RaiseWall(ctx, client.Wall{ID: doc, Docs: []string{doc}, Names: []string{"ann"}})
 		},

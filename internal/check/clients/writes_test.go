@@ -79,6 +79,12 @@ var writes = map[string]write{
 	"setLimit":       {after: usualLimit, shownBy: "/v1/pool/limit?fresh=true", shownAs: "16000000", undoneBy: usualLimit},
 	"setRetention":   {after: usualRetention, shownBy: "/v1/admin/retention?fresh=true", shownAs: "86400000", undoneBy: usualRetention},
 
+	"setMatter": {shownBy: "/v1/matters/$name?fresh=true", shownAs: "Lease", undoneBy: []string{`PUT /v1/matters/$name {"title":"Sale"}`}},
+	"refile": {
+		after:   []string{`PUT /v1/matters/$name {"title":"Lease"}`, `PUT /v1/matters/$name-other {"title":"Sale"}`},
+		shownBy: "$doc/matter?fresh=true", shownAs: `"matter":"$name"`, undoneBy: []string{`PUT $doc/matter {"matter":"$name-other"}`},
+	},
+
 	"share":     {shownBy: shares, shownAs: `"ann"`, undoneBy: []string{"DELETE $doc/shares/$listed"}},
 	"unshare":   {after: []string{share}, shownBy: shares, shownAs: `"shares":[]`},
 	"raiseWall": {shownBy: walls, shownAs: `"ann"`, undoneBy: []string{"DELETE /v1/admin/walls/$name"}},

@@ -97,7 +97,7 @@ func TestARangeOfDocumentsHasAllItsSumsAndReadsFewOthers(t *testing.T) {
 		doc, stem := name(), stems[random.IntN(len(stems))]
 		c := []Charge{{Doc: doc, ID: stem, Tokens: 1}, {Debt: doc + "\nann\n" + stem, Model: "m", Tokens: 1}}[random.IntN(2)]
 		all[c] = true
-		batch.Set(s.config.Tables.sumKey(byDocument, 0, c), total{1, 1}.row())
+		batch.Set(s.config.Tables.sumKey(byDocument, 0, c), total{tokens: 1, charges: 1}.row())
 	}
 	s.config.Tables.Disk.Commit(batch)
 	for range 200 {

@@ -31,6 +31,8 @@ type manifest struct {
 	Began time.Time         `json:"began"`
 	Limit int64             `json:"limit"`
 	Docs  map[string]string `json:"docs"` // the version of each
+	// Matters is how many lines matters.ndjson has, so that its loss does not pass for their absence.
+	Matters int `json:"matters,omitzero"`
 	// Filings has the matters of the documents that have been refiled: one each, unless refilings have raced.
 	Filings map[string][]string `json:"filings,omitempty"`
 }
@@ -49,7 +51,7 @@ func (s *server) backup(c *call) error {
 		if err := c.flush(); err != nil {
 			return err
 		}
-		b := &backupWriter{s, c, zip.NewWriter(to), manifest{s.node.Site(), c.freshAfter.UTC(), pool.Limit, map[string]string{}, map[string][]string{}}}
+		b := &backupWriter{s, c, zip.NewWriter(to), manifest{s.node.Site(), c.freshAfter.UTC(), pool.Limit, map[string]string{}, 0, map[string][]string{}}}
 		return b.write(pool.Day)
 	})
 }
@@ -144,6 +146,7 @@ func (b *backupWriter) addMatters() (err error) {
 		var state *policy.MatterState
 		if state, err = b.policy.Matter(ids[i]); state != nil {
 			line, _ := json.Marshal(listedMatterOf(ids[i], state)) // It came as JSON.
+			b.manifest.Matters++
 			_, err = file.Write(append(line, '\n'))
 		}
 	}

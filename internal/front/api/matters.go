@@ -17,21 +17,21 @@ import (
 )
 
 type matterSettings struct {
-	Title      string          `json:"title,omitzero"`
-	Client     string          `json:"client,omitzero"`
+	Title      string              `json:"title,omitzero"`
+	Client     string              `json:"client,omitzero"`
 	Team       []access.TeamMember `json:"team,omitzero"`
-	Restricted bool            `json:"restricted,omitzero" jsonschema:"nobody outside the team may read its documents"`
-	Providers  *[]string       `json:"providers,omitzero" jsonschema:"those that its documents' model calls may go to; all if absent"`
+	Restricted bool                `json:"restricted,omitzero" jsonschema:"nobody outside the team may read its documents"`
+	Providers  *[]string           `json:"providers,omitzero" jsonschema:"those that its documents' model calls may go to; all if absent"`
 }
 
 type listedMatter struct {
-	ID         string          `json:"id"`
-	Title      string          `json:"title"`
-	Client     string          `json:"client"`
+	ID         string              `json:"id"`
+	Title      string              `json:"title"`
+	Client     string              `json:"client"`
 	Team       []access.TeamMember `json:"team"`
-	Restricted bool            `json:"restricted"`
-	Providers  *[]string       `json:"providers,omitzero" jsonschema:"absent if all are allowed"`
-	Conflict   bool            `json:"conflict,omitzero" jsonschema:"changes have raced, and this is the strictest of them until the next"`
+	Restricted bool                `json:"restricted"`
+	Providers  *[]string           `json:"providers,omitzero" jsonschema:"absent if all are allowed"`
+	Conflict   bool                `json:"conflict,omitzero" jsonschema:"changes have raced, and this is the strictest of them until the next"`
 }
 
 func listedMatterOf(id string, m *policy.MatterState) listedMatter {
@@ -155,11 +155,11 @@ func (s *server) matters(c *call) error {
 func (s *server) setMatter(c *call) error {
 	id := c.r.PathValue("id")
 	var request struct { // as matterSettings, but it tells what is absent
-		Title      *string         `json:"title"`
-		Client     *string         `json:"client"`
+		Title      *string             `json:"title"`
+		Client     *string             `json:"client"`
 		Team       []access.TeamMember `json:"team"`
-		Restricted *bool           `json:"restricted"`
-		Providers  []string        `json:"providers"`
+		Restricted *bool               `json:"restricted"`
+		Providers  []string            `json:"providers"`
 	}
 	if err := cmp.Or(checkMatterID(id), s.decode(c, &request)); err != nil {
 		return err

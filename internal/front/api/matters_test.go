@@ -61,7 +61,7 @@ func TestARestrictedMatterReachesNoOutsiderByAnyRoute(t *testing.T) {
 		f.definitely(n, ann, "POST /v1/docs/"+doc+"/edits", editBy("ann", versions[doc], 0, 0, secret), 200)
 		f.eventually("the team's watch has the words", seen.Load)
 	}
-	for _, request := range []string{"GET /v1/docs", "GET /v1/matters", "GET /v1/pool/spend?matter=zzq"} {
+	for _, request := range []string{"GET /v1/docs", "GET /v1/matters", "GET /v1/pool/spend?matter=zzq&by=doc,matter"} {
 		if a := f.definitely(n, ann, request, "", 200); strings.Count(a.body, "zz") < 2 {
 			t.Errorf("the team gets %s for %s", a.body, request)
 		}
@@ -110,6 +110,7 @@ func (f *firm) askEveryRoute(name, who string, hidden []string) {
 					f.Errorf("%s of %s, by %s: %d %.200s", e.pattern, doc, name, a.StatusCode, a.body)
 				}
 			}
+		case e.pattern == "GET /v1/me" && name == "named": // It repeats the credential.
 		case isRead && !has(e.pattern, namesAllToAdministrators):
 			for _, query := range []string{"", "limit=1", "by=matter", "by=doc,for&format=csv", "q=title", "client=zzclient", "matter=zzq"} {
 				if query != "" && strings.Contains(request, "?") {

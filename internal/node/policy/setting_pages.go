@@ -70,6 +70,7 @@ func (l *List) sendWithSettings(to string, answer *pb.PolicyMessage_Difference, 
 		}
 		all.Bytes(r.encoded)
 	}
+	packer, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1)) // Only a bad option fails.
 	answer.Settings = packer.EncodeAll(all, nil)
 	l.config.Send(to, differenceMessage(answer))
 	l.mu.Lock()
@@ -77,16 +78,12 @@ func (l *List) sendWithSettings(to string, answer *pb.PolicyMessage_Difference, 
 	delete(l.readingFor, to)
 }
 
-// These fail only for a bad option.
-var (
-	packer, _   = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(1<<18))
-	unpacker, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(1<<30))
-)
-
 func unpackSettings(packed []byte) (encoded [][]byte, err error) {
 	if len(packed) == 0 {
 		return nil, nil
 	}
+	unpacker, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(1<<30)) // Only a bad option fails.
+	defer unpacker.Close()
 	all, err := unpacker.DecodeAll(packed, nil)
 	if err != nil {
 		return nil, err

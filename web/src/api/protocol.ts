@@ -109,8 +109,20 @@ export type Listed = rest.ListedDocument;
 /** Lets a name or a group have one document. The ID is the caller's choice, and cannot be used again. */
 export interface Share extends rest.ShareRequest {
   id: string;
-  role: "reader" | "editor";
+  role: "reader" | "suggester" | "editor";
 }
+
+/** A document named `acme.lease` is in the matter `acme`, until it is refiled. */
+export type Matter = rest.ListedMatter;
+
+export type MatterSettings = rest.MatterSettings;
+
+export type Filing = rest.FilingAnswer;
+
+export type Waiting = rest.WaitingAnswer;
+
+/** The ETag of a matter that does not exist, and of the filing of a document that has never been refiled. */
+export const neverSet = '"0"';
 
 export type Node = Required<Pick<rest.Member, "site" | "url">>;
 

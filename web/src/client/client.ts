@@ -1,5 +1,6 @@
 import type { Ack, Edit, Listed, Node, RangeEvent, Reading, Replacement, Share, Spread, Wall, WatchEvent } from "../api/protocol";
-import { GivenUp, isFinal, Problem, routeOf, Uncertain, typistMark } from "../api/protocol";
+import type { Filing, Matter, MatterSettings, Waiting } from "../api/protocol";
+import { GivenUp, isFinal, neverSet, Problem, routeOf, Uncertain, typistMark } from "../api/protocol";
 import type { Slice } from "../api/structure";
 import { Batcher } from "./batcher";
 import { EventParser } from "./events";
@@ -59,6 +60,7 @@ const unknownVersions = () => Array<string>(mostVersions + 1).fill("");
 const shedMs = 250;
 const homeEveryMs = 30_000;
 
+const mattersPath = "/v1/matters";
 const wallsPath = "/v1/admin/walls";
 /** An ETag that matches none. */
 const noVersion = '"none"';
@@ -151,9 +153,13 @@ export class Client {
   }
 
   private async etagOf(path: string, signal?: AbortSignal): Promise<string> {
+    return (await this.readSetting(path, signal)).etag;
+  }
+
+  private async readSetting<T>(path: string, signal?: AbortSignal): Promise<T & { etag: string }> {
     let etag = noVersion;
-    await this.call(path, { query: { fresh: true }, onETag: (read) => (etag = read) }, signal);
-    return etag;
+    const setting = await this.call<T>(path, { query: { fresh: true }, onETag: (read) => (etag = read) }, signal);
+    return { ...setting, etag };
   }
 
   /** The version of a share, a wall or a name's revocations. If no node can be sure of it, any node's will do. */
@@ -204,6 +210,35 @@ export class Client {
   /** Sends a document to the other side, and takes in their answers. */
   negotiation(doc: string, author?: string): Negotiation {
     return new Negotiation(this, doc, author);
+  }
+
+  /** The matters that the caller may see: all, or one client's. */
+  matters(client?: string): AsyncGenerator<Matter> {
+    return this.items(mattersPath, "matters", { client });
+  }
+
+  matter(id: string): Promise<Matter & { etag: string }> {
+    return this.readSetting(`${mattersPath}/${idInPath(id)}`);
+  }
+
+  /** Creates a matter, or replaces all its settings. It is for an administrator. `ifMatch` is as for `changeSetting`, or `neverSet` only to create. */
+  async setMatter(id: string, settings: MatterSettings, ifMatch?: string): Promise<Waiting> {
+    const path = `${mattersPath}/${idInPath(id)}`;
+    ifMatch ??= await this.etagOf(path).catch((error) => {
+      if (isFinal(error) && error.code === "no_such_matter") return neverSet;
+      throw error;
+    });
+    return this.changeSetting(path, { method: "PUT", body: settings }, ifMatch);
+  }
+
+  /** Says which matter a document is in. */
+  filing(doc: string): Promise<Filing & { etag: string }> {
+    return this.readSetting(`${docPath(doc)}/matter`);
+  }
+
+  /** Moves a document into a matter, and ends its shares. It is for an administrator. */
+  refile(doc: string, matter: string, ifMatch?: string): Promise<Waiting> {
+    return this.changeSetting(`${docPath(doc)}/matter`, { method: "PUT", body: { matter } }, ifMatch);
   }
 
   share(doc: string, share: Share): Promise<void> {

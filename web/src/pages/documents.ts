@@ -2,9 +2,10 @@ import { isFinal, type Listed } from "../client";
 import { draftedDocuments } from "../editor/drafts";
 import { h } from "../ui/dom";
 import { goTo, showPage } from "../ui/frame";
+import { askForStart } from "../ui/matter-choice";
 import { displayName, mayEdit, type Visit } from "../ui/visit";
 import { chooseWordFile } from "../ui/word-files";
-import { number, slug, toTitle, when } from "../ui/words";
+import { nameFor, number, toTitle, when } from "../ui/words";
 import { signIn, signOut, whoAmI } from "./connect";
 import { drawCurtain } from "./curtain";
 import { staleNote } from "./stale";
@@ -124,7 +125,9 @@ function creator(visit: Visit): HTMLElement {
     event.preventDefault();
     try {
       const { client, me } = visit;
-      const name = await freeName(visit, slug(input.value).slice(0, 120) || "document");
+      const start = await askForStart(client, "Create");
+      if (start === undefined) return;
+      const name = await freeName(visit, nameFor(start, input.value));
       await client.create(name);
       await client.setTitle(name, toTitle(input.value), me.secure ? undefined : displayName(me));
       await goTo(`/d/${name}`);

@@ -32,6 +32,7 @@ import { TextView } from "../view/text-view";
 import { chooseName, signIn, whoAmI } from "./connect";
 import { drawCurtain } from "./curtain";
 import { noteCursorMove } from "./presses";
+import { matterButton } from "./matters";
 import { shareButton } from "./sharing";
 
 /** A little longer than a held key takes to start repeating. */
@@ -274,6 +275,7 @@ class EditorPage implements Host {
     this.review.start();
     editor.addPanel("Versions", versions.dom, () => versions.refresh());
     new NegotiationTools(editor, this.visit, this.review);
+    editor.tools.append(matterButton(this.visit, this.doc));
     if (this.visit.me.secure) editor.tools.append(shareButton(this.visit, this.doc));
     editor.tools.append(h("a", { class: "tab", href: "/cluster", target: "_blank" }, "Cluster"));
   }

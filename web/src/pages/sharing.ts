@@ -1,6 +1,7 @@
 import type { Share } from "../client";
 import { h } from "../ui/dom";
 import type { Visit } from "../ui/visit";
+import { roleChoice, verbs } from "./roles";
 import { staleNote } from "./stale";
 
 /** Opens the list of a document's shares. */
@@ -23,16 +24,11 @@ function showShares({ client, me }: Visit, doc: string): void {
     h("option", { value: "name" }, "Person"),
     h("option", { value: "group" }, "Group"),
   );
-  const role = h(
-    "select",
-    { "aria-label": "Role" },
-    h("option", { value: "reader" }, "may read"),
-    h("option", { value: "editor" }, "may edit"),
-  );
+  const role = roleChoice();
 
   function row(theirs: Share[]): HTMLElement {
     const [{ name, group }] = theirs;
-    const may = theirs.some(({ role }) => role === "editor") ? "edit" : "read";
+    const may = verbs[Object.keys(verbs).findLast((held) => theirs.some(({ role }) => role === held)) ?? "reader"];
     const end = h("button", { class: "link", type: "button", onclick: () => change(endAll(theirs[0])) }, "Remove");
     return h("li", {}, h("span", {}, `${name ? `Whoever signs in as ${name}` : `The group ${group}`} may ${may}`), end);
   }
@@ -70,10 +66,14 @@ function showShares({ client, me }: Visit, doc: string): void {
     "form",
     { onsubmit },
     h("h2", {}, `Share ${doc}`),
-    h("p", {}, "These people have it besides those whose own role covers it. An ethical wall keeps people out all the same."),
+    h(
+      "p",
+      {},
+      "These people have it besides those whose own role covers it. An ethical wall, or a restricted matter, keeps people out all the same.",
+    ),
     stale.dom,
     list,
-    ...(me.may_edit ? [whom, h("div", { class: "row" }, kind, role, h("button", { class: "primary" }, "Add"))] : []),
+    ...(me.may_edit && !me.suggest_only ? [whom, h("div", { class: "row" }, kind, role, h("button", { class: "primary" }, "Add"))] : []),
     complaint,
     h("button", { type: "button", onclick: () => dialog.close() }, "Done"),
   );

@@ -9,7 +9,12 @@ export function showPage(title: string, ...content: Child[]): HTMLElement {
   const main = h("main", { class: "page" }, ...content);
   document.title = title;
   document.body.replaceChildren(
-    h("header", { class: "bar" }, brand(), h("nav", {}, link("/", "Documents"), link("/spend", "Spend"), link("/cluster", "Cluster"))),
+    h(
+      "header",
+      { class: "bar" },
+      brand(),
+      h("nav", {}, link("/", "Documents"), link("/matters", "Matters"), link("/spend", "Spend"), link("/cluster", "Cluster")),
+    ),
     main,
   );
   return main;

@@ -3,14 +3,16 @@
 import { type Client, isFinal, Uncertain } from "../client";
 import { h } from "./dom";
 import { goAndTell, tell } from "./frame";
+import { askForStart } from "./matter-choice";
 import { displayName, mayEdit, type Visit } from "./visit";
-import { sentence, slug, toTitle } from "./words";
+import { nameFor, sentence, toTitle } from "./words";
 
 const mostNamesakes = 20;
 const downloadPatienceMs = 20_000;
 const forbiddenName =
   "a document is named after its file, and you may not add one of this name. " +
   "Rename the file to begin as your matter's documents do, or ask an administrator.";
+const forbiddenMatter = "you may not add documents to that matter. Ask an administrator to put you on its team.";
 const unsettledWarning =
   "This document has conflicts that nobody has settled. The rival wordings will run together in the file, with nothing to mark them. " +
   "To settle them, cancel and press Conflicts.\n\nDownload it anyway?";
@@ -59,7 +61,9 @@ interface Outcome {
 export async function openWordFiles(visit: Visit, files: File[]): Promise<void> {
   if (!mayEdit(visit.me)) return tell("Your credential does not let you add documents.");
   const outcomes: Outcome[] = [];
-  for (const file of files) outcomes.push(await addDocument(visit, file));
+  const start = files.some(isWordFile) ? await askForStart(visit.client, "Open").catch((error: Error) => void tell(error.message)) : "";
+  if (start === undefined) return;
+  for (const file of files) outcomes.push(await addDocument(visit, start, file));
   const docs = outcomes.flatMap(({ doc }) => doc ?? []);
   const report = outcomes.map(({ report }) => report).join(" ");
   if (docs.length === 0) return tell(report);
@@ -67,25 +71,32 @@ export async function openWordFiles(visit: Visit, files: File[]): Promise<void> 
   goAndTell(docs.length === 1 ? `/d/${docs[0]}` : "/", report + unchanged);
 }
 
-async function addDocument(visit: Visit, file: File): Promise<Outcome> {
-  if (!/\.docx$/i.test(file.name)) return { report: `${file.name} is not a Word file. Save it as .docx first.` };
+const isWordFile = (file: File) => /\.docx$/i.test(file.name);
+
+async function addDocument(visit: Visit, start: string, file: File): Promise<Outcome> {
+  if (!isWordFile(file)) return { report: `${file.name} is not a Word file. Save it as .docx first.` };
   tell(`Reading ${file.name}…`);
   try {
     const { client, me } = visit;
     // Tabs take turns where the browser has locks, or one could take another's file of the same name for its own.
-    const { doc, title } = await (navigator.locks?.request("import", () => importFile(visit, file)) ?? importFile(visit, file));
+    const { doc, title } = await (navigator.locks?.request("import", () => importFile(visit, start, file)) ??
+      importFile(visit, start, file));
     await client.setTitle(doc, title, me.secure ? undefined : displayName(me));
     return { doc, report: `${file.name} is now a new document, “${title}”.` };
   } catch (error) {
     const isForbidden = isFinal(error) && error.code === "forbidden";
-    return { report: sentence(`could not open ${file.name}: ${isForbidden ? forbiddenName : (error as Error).message}`) };
+    return {
+      report: sentence(
+        `could not open ${file.name}: ${isForbidden ? (start ? forbiddenMatter : forbiddenName) : (error as Error).message}`,
+      ),
+    };
   }
 }
 
 /** A file never replaces a document. If its name is taken, it gets a number, and so does its title. */
-async function importFile(visit: Visit, file: File): Promise<{ doc: string; title: string }> {
+async function importFile(visit: Visit, start: string, file: File): Promise<{ doc: string; title: string }> {
   const words = file.name.replace(/\.docx$/i, "");
-  const base = slug(words).slice(0, 120) || "document";
+  const base = nameFor(start, words);
   for (let n = 1; n <= mostNamesakes; n++) {
     const [doc, title] = n === 1 ? [base, words] : [`${base}-${n}`, `${words} (${n})`];
     if (await importAs(visit, doc, file)) return { doc, title: toTitle(title) };

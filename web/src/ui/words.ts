@@ -43,6 +43,9 @@ export function slug(title: string): string {
     .slice(0, 128);
 }
 
+/** A new document's name, with room left for a number. `start` is kept whole, since it names the matter. */
+export const nameFor = (start: string, title: string) => start + (slug(title) || "document").slice(0, Math.max(120 - start.length, 1));
+
 const hues = [25, 70, 130, 165, 200, 245, 345];
 
 /** A person has the same hue for everyone. Violet is left for agents. */

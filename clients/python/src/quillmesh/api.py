@@ -1661,6 +1661,19 @@ class Calls(ABC):
             body={},
         ))
 
+    def filing(
+        self,
+        doc: str,
+        *,
+        fresh: bool | None = None,
+    ) -> FilingAnswer:
+        """Say which matter a document is in."""
+        return cast(FilingAnswer, self._call(
+            "GET", "/v1/docs/{doc}/matter", {"doc": doc},
+            query={"fresh": fresh},
+            body={},
+        ))
+
     def outline(
         self,
         doc: str,
@@ -1817,6 +1830,35 @@ class Calls(ABC):
         return cast(ToCheckAnswer, self._call(
             "GET", "/v1/docs/{doc}/to-check", {"doc": doc},
             query={"from": from_, "to": to, "after": after, "at": at, "fresh": fresh, "limit": limit},
+            body={},
+        ))
+
+    def list_matters(
+        self,
+        *,
+        after: str | None = None,
+        limit: int | None = None,
+        client: str | None = None,
+        prefix: str | None = None,
+        fresh: bool | None = None,
+    ) -> MattersAnswer:
+        """List the matters that the caller may see, in pages."""
+        return cast(MattersAnswer, self._call(
+            "GET", "/v1/matters", {},
+            query={"after": after, "limit": limit, "client": client, "prefix": prefix, "fresh": fresh},
+            body={},
+        ))
+
+    def matter(
+        self,
+        id: str,
+        *,
+        fresh: bool | None = None,
+    ) -> MatterAnswer:
+        """Show a matter, with its team."""
+        return cast(MatterAnswer, self._call(
+            "GET", "/v1/matters/{id}", {"id": id},
+            query={"fresh": fresh},
             body={},
         ))
 

@@ -6,13 +6,13 @@ import time
 from collections.abc import Callable, Generator, Sequence
 from dataclasses import asdict, dataclass
 from functools import cached_property, partial
-from typing import Any, Literal, Self
+from typing import Any, Literal, Self, cast
 from urllib.parse import quote
 
 import httpx
 
-from .api import AckAnswer, Calls
-from .errors import Error
+from .api import AckAnswer, Calls, MatterSettings, WaitingAnswer
+from .errors import Error, Refused
 from .nodes import Nodes
 from .watch import Event, Watch
 
@@ -135,6 +135,30 @@ class Client(Calls):
             return node + path + suffix
 
         return self._nodes.retry(probe, self._timeout)
+
+    def set_matter(self, id: str, settings: MatterSettings) -> WaitingAnswer:
+        """Creates a matter, or replaces all its settings. It is for an administrator."""
+        return self._change_setting(f"/v1/matters/{_escape(id)}", dict(settings))
+
+    def refile(self, doc: str, matter: str) -> WaitingAnswer:
+        """Moves a document into a matter, and ends its shares. It is for an administrator."""
+        return self._change_setting(f"/v1/docs/{_escape(doc)}/matter", {"matter": matter})
+
+    def _change_setting(self, path: str, body: dict[str, Any]) -> WaitingAnswer:
+        """It names the version that it finds, so a call that was given up never undoes a later one."""
+
+        def version(node: str) -> str:
+            try:
+                with self._nodes.open("GET", node + path, {"fresh": True}, {}) as response:
+                    return response.headers["ETag"]
+            except Refused as refusal:
+                if refusal.code != "no_such_matter":
+                    raise
+                return '"0"'
+
+        fence = {"If-Match": self._nodes.retry(version, self._timeout), "Idempotency-Key": secrets.token_hex(16)}
+        answer = self._nodes.retry(lambda node: self._nodes.send("PUT", node + path, {}, body, fence), self._timeout)
+        return cast(WaitingAnswer, answer)
 
     @cached_property
     def _name(self) -> str:

@@ -79,18 +79,24 @@ class Nodes:
             raise
 
     @contextmanager
-    def open(self, method: str, url: str, query: dict[str, Any], body: dict[str, Any]) -> Iterator[httpx.Response]:
+    def open(
+        self, method: str, url: str, query: dict[str, Any], body: dict[str, Any], headers: dict[str, str] | None = None
+    ) -> Iterator[httpx.Response]:
         """Sends one request, without the fields that are None, and gives a successful answer unread."""
         content = json.dumps(_given(body), ensure_ascii=False, separators=(",", ":")).encode() if body else b""
         timeout = PATIENCE_SECONDS + len(content) / SLOWEST_BYTES_PER_SECOND
-        with self._http.stream(method, url, params=_given(query), content=content, timeout=timeout) as response:
+        with self._http.stream(
+            method, url, params=_given(query), content=content, headers=headers, timeout=timeout
+        ) as response:
             if not response.is_success:
                 response.read()
                 raise Refused(response)
             yield response
 
-    def send(self, method: str, url: str, query: dict[str, Any], body: dict[str, Any]) -> object:
-        with self.open(method, url, query, body) as response:
+    def send(
+        self, method: str, url: str, query: dict[str, Any], body: dict[str, Any], headers: dict[str, str] | None = None
+    ) -> object:
+        with self.open(method, url, query, body, headers) as response:
             content = response.read()
             return None if response.status_code == 204 else json.loads(content)
 

@@ -1,0 +1,97 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+
+	"quillmesh.dev/quillmesh/client/rest"
+)
+
+type (
+	// Matter is a matter as it binds. A document named "acme.lease" is in the matter "acme", until it is refiled.
+	Matter = rest.ListedMatter
+	// MatterSettings replace all of a matter's. Nil Providers allow all.
+	MatterSettings = rest.MatterSettings
+	// TeamMember is a name or a group, as a reader, a suggester or an editor.
+	TeamMember = rest.TeamMember
+	// Filing says which matter a document is in.
+	Filing = rest.FilingAnswer
+)
+
+// NeverSet is the version of a matter that does not exist, and of the filing of a document that has never been refiled.
+const NeverSet ETag = `"0"`
+
+// SettingsOf gives the settings that would leave a matter as it is.
+func SettingsOf(m Matter) MatterSettings {
+	return MatterSettings{Title: m.Title, Client: m.Client, Team: append([]TeamMember{}, m.Team...), Restricted: m.Restricted, Providers: m.Providers}
+}
+
+const mattersPath = "/v1/matters"
+
+func matterPath(id string) string { return mattersPath + "/" + url.PathEscape(id) }
+
+// Matter reads one, with every change that has been answered anywhere. With the code NoSuchMatter, its ETag is NeverSet.
+func (c *Client) Matter(ctx context.Context, id string) (m Matter, etag ETag, err error) {
+	if etag, err = c.get(ctx, matterPath(id), fresh(), &m); Code(err) == NoSuchMatter {
+		etag = NeverSet
+	}
+	return m, etag, err
+}
+
+// Matters lists those that the caller may see: one client's, or all for "".
+func (c *Client) Matters(ctx context.Context, client string) (all Page[Matter], _ error) {
+	for query := setIfAny(numbers(map[string]int{"limit": 1000}), "client", client); ; {
+		var page rest.MattersAnswer
+		if err := c.call(ctx, request{method: http.MethodGet, path: mattersPath, query: query}, &page); err != nil {
+			return Page[Matter]{}, err
+		}
+		all.Items, all.Stale = append(all.Items, page.Matters...), all.Stale || page.Stale
+		if query.Set("after", page.Next); page.Next == "" {
+			return all, nil
+		}
+	}
+}
+
+// SetMatter creates a matter, or replaces all its settings. It needs an administrator, and returns the sites that do not have the change yet.
+func (c *Client) SetMatter(ctx context.Context, id string, settings MatterSettings) (waiting []string, err error) {
+	return c.IfMatch("").SetMatter(ctx, id, settings)
+}
+
+// SetMatter is the Client's, for one version.
+func (v Conditional) SetMatter(ctx context.Context, id string, settings MatterSettings) (waiting []string, err error) {
+	if v.etag == "" {
+		if _, v.etag, err = v.client.Matter(ctx, id); v.etag == "" {
+			return nil, err
+		}
+	}
+	settings.Team = append([]TeamMember{}, settings.Team...) // A request with no field at all is taken for a slip.
+	return v.changePolicy(ctx, matterPath(id), settings)
+}
+
+// Filing says which matter a document is in, with every refiling that has been answered anywhere.
+func (c *Client) Filing(ctx context.Context, doc string) (f Filing, etag ETag, err error) {
+	etag, err = c.get(ctx, docPath(doc)+"/matter", fresh(), &f)
+	return f, etag, err
+}
+
+// Refile moves a document into a matter, and ends its shares. It is otherwise like SetMatter.
+func (c *Client) Refile(ctx context.Context, doc, matter string) (waiting []string, err error) {
+	return c.IfMatch("").Refile(ctx, doc, matter)
+}
+
+// Refile is the Client's, for one version of the filing.
+func (v Conditional) Refile(ctx context.Context, doc, matter string) (waiting []string, err error) {
+	if v.etag == "" {
+		if _, v.etag, err = v.client.Filing(ctx, doc); err != nil {
+			return nil, err
+		}
+	}
+	return v.changePolicy(ctx, docPath(doc)+"/matter", rest.FilingRequest{Matter: matter})
+}
+
+func (v Conditional) changePolicy(ctx context.Context, path string, body any) (waiting []string, err error) {
+	var answer rest.WaitingAnswer
+	err = v.client.call(ctx, fenced(request{method: http.MethodPut, path: path, body: body}, v.etag), &answer)
+	return answer.Waiting, err
+}

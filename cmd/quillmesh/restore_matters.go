@@ -1,0 +1,126 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"reflect"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"quillmesh.dev/quillmesh/client"
+)
+
+// A zip's matters are set before any of its text, so that none is ever open to an outsider. Only a member can write
+// in a restricted matter, so whoever restores is on its team until the documents are in.
+
+const (
+	mattersFile   = "matters.ndjson"
+	mattersAtOnce = 32
+)
+
+type matterRestorer struct {
+	client  *client.Client
+	self    string // empty without security
+	matters map[string]client.Matter
+	filings map[string][]string
+}
+
+// readMatters fails on any damage, since text must not be restored without its restriction.
+func readMatters(ctx context.Context, c *client.Client, archive fs.FS) (*matterRestorer, error) {
+	r := &matterRestorer{client: c, matters: map[string]client.Matter{}}
+	var manifest struct {
+		Matters int
+		Filings map[string][]string
+	}
+	content, manifestErr := fs.ReadFile(archive, "manifest.json")
+	if manifestErr == nil {
+		manifestErr = json.Unmarshal(content, &manifest)
+	}
+	file, err := archive.Open(mattersFile)
+	if errors.Is(err, fs.ErrNotExist) && manifest.Matters == 0 {
+		return r, nil
+	}
+	if err == nil {
+		defer file.Close()
+		err = r.read(file)
+	}
+	if err = errors.Join(err, manifestErr); err != nil {
+		return nil, fmt.Errorf("the zip's matters cannot be read, so nothing was restored: %w", err)
+	}
+	r.filings = manifest.Filings
+	r.self, err = c.Name(ctx)
+	return r, err
+}
+
+func (r *matterRestorer) read(file io.Reader) error {
+	for lines := json.NewDecoder(file); ; {
+		var m client.Matter
+		if err := lines.Decode(&m); err == io.EOF {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		r.matters[m.ID] = m
+	}
+}
+
+// whileRestoring gives a matter's settings for as long as its documents are being written.
+func (r *matterRestorer) whileRestoring(m client.Matter) client.MatterSettings {
+	s := client.SettingsOf(m)
+	if self := (client.TeamMember{Name: r.self, Role: "editor"}); m.Restricted && r.self != "" {
+		s.Team = append(without(s.Team, self), self)
+	}
+	return s
+}
+
+func (r *matterRestorer) begin(ctx context.Context) error { return r.setAll(ctx, r.whileRestoring) }
+
+func (r *matterRestorer) finish(ctx context.Context) error { return r.setAll(ctx, client.SettingsOf) }
+
+// setAll changes only the matters that do not exist, or that are as a restore of this zip leaves them.
+func (r *matterRestorer) setAll(ctx context.Context, wanted func(client.Matter) client.MatterSettings) error {
+	work, ctx := errgroup.WithContext(ctx)
+	work.SetLimit(mattersAtOnce)
+	for id, m := range r.matters {
+		work.Go(func() error {
+			found, etag, err := r.client.Matter(ctx, id)
+			is := func(s client.MatterSettings) bool {
+				return err == nil && reflect.DeepEqual(client.SettingsOf(found), s)
+			}
+			switch {
+			case is(wanted(m)):
+			case etag == client.NeverSet, is(client.SettingsOf(m)), is(r.whileRestoring(m)):
+				_, err = r.client.IfMatch(etag).SetMatter(ctx, id, wanted(m))
+			case err == nil:
+				err = errors.New("the cluster has other settings for it: restore into a new cluster")
+			}
+			if err != nil {
+				return fmt.Errorf("the matter %s: %w", id, err)
+			}
+			return nil
+		})
+	}
+	return work.Wait()
+}
+
+// file follows a document's creation. Of matters that raced, it takes a restricted one.
+func (r *matterRestorer) file(ctx context.Context, doc string) error {
+	matters := r.filings[doc]
+	if len(matters) == 0 {
+		return nil
+	}
+	matter := matters[max(slices.IndexFunc(matters, func(id string) bool { return r.matters[id].Restricted }), 0)]
+	switch now, etag, err := r.client.Filing(ctx, doc); {
+	case err != nil, now.Matter == matter:
+		return err
+	case etag != client.NeverSet:
+		return fmt.Errorf("the cluster has it in the matter %s, and the zip in %s: restore into a new cluster", now.Matter, matter)
+	}
+	_, err := r.client.IfMatch(client.NeverSet).Refile(ctx, doc, matter)
+	return err
+}
