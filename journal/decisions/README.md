@@ -133,6 +133,8 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
   **Partly replaced:** revocations as a document, by [a set at every node](revocations.md); the zip as the way to upgrade, by [full backups](backups.md).
 - [Walls and shares](walls.md): rules that never change, in the revocations' list, and why someone behind a wall is refused whatever is about all documents.
 - [One function for rights](one-function-for-rights.md): every route, list and replica asks the same decision.
+- [Matters](matters.md): settings in the policy list, why a change replaces by tag and depth, and 100,000 of them in a node.
+- [The details of a charge](charge-details.md): a time, a matter and four counts in the op that makes it.
 - [Single sign-on](sign-on.md): no state at the nodes, one ID for each login, and a key that cannot make an administrator.
 - [The audit log](audit-log.md): a stream for each process, and what a flood of refusals costs.
 - [Revocations](revocations.md): they left the shards, where a client could stall them, for a set that every node keeps. Also DNS rebinding, and metrics for strangers.

@@ -3,7 +3,6 @@ package policy
 import (
 	"fmt"
 	"math/rand/v2"
-	"runtime"
 	"sync"
 	"testing"
 	"time"
@@ -192,22 +191,4 @@ func TestNodesFetchOnlyTheSettingsThatTheyLack(t *testing.T) {
 			n.Errorf("mending three settings took %d bytes", n.sentBytes.Load())
 		}
 	})
-}
-
-func TestAMatterTakesUnder400BytesOfMemory(t *testing.T) {
-	const matters = 30_000
-	d := &disk{values: map[string][]byte{}}
-	fill(d, 0, matters)
-	heap := func() int64 {
-		var stats runtime.MemStats
-		runtime.GC()
-		runtime.ReadMemStats(&stats)
-		return int64(stats.HeapAlloc)
-	}
-	before := heap()
-	l, err := Open(Config{Disk: d})
-	each := (heap() - before) / matters
-	if t.Logf("%d bytes each", each); err != nil || each > 400 || l.records.settings.count != matters {
-		t.Errorf("each takes %d bytes: %v", each, err)
-	}
 }

@@ -1,0 +1,40 @@
+# Matters are settings in the policy list
+
+Status: stands.
+
+**The problem.** In a trial as a large firm, a side letter that was opened in the page landed outside its client's wall, and nothing could move it. A matter was only a habit of naming.
+
+**The law.** A document's matter is what precedes the first dot of its filed name: its own, or `{matter}.{name}` once it is refiled. So no credential changes, and a new document is in its matter from its first moment, with no second request that could fail.
+
+Restrictions and filings are in the policy list, because only its gate brings a rule to a node before the text that follows it. A setting is admitted by an approver, as a share is, and confirmed as a wall is.
+
+## Racing changes
+
+The list has no order, and a matter changes. So a change names those that it saw, and replaces them. If several stand, the strictest applies. We modelled that first (`identity/latest`, 20,000 walks), and each rule has a planted flaw that the model catches:
+
+| design | what goes wrong |
+| --- | --- |
+| The change with the longer history wins | Two quick changes at one site silently drop a restriction that raced with them. |
+| A change replaces records | A late copy of an earlier request is another record, and binds again. |
+| A change replaces requests, by a tag that all copies share | This was the design that we started from. Copies of two requests can replace each other, and **no value is left**: the restriction is gone. |
+| Tags, and only those of a lesser depth (chosen) | The deepest change always stands. |
+
+A change whose maker was shut out before it was confirmed is void, by the cutoffs that shares have. It replaces nothing, and can only narrow.
+
+**A 412 must mean that nothing was done.** Two changes of one version are each added by the other's site. Each origin then sees its rival first, and would refuse a change that already binds. So once it has asked its approvers, an origin refuses only after each has answered a later comparison without the record.
+
+## Rights
+
+- In a restricted matter the team is a ceiling too. Otherwise a partner with the scope `*`, who is on the team to read, could edit.
+- A replica checks again just before it logs, and must now tell an edit from a suggestion. The caller carries whether it was let in as a suggester. That travels as a group that no rule can name, since the encoding is closed.
+- A place on a team gives no right to share. If it did, every change of a team would need a cutoff of the leavers' unconfirmed shares.
+- A share names the filing that it was made under, so a refiling ends it with no record of its own, even if the two race.
+- A restriction is no wall for what concerns every document, or nobody could take a backup. The ledger and spend filter rows instead, and a page of spend never ends at a hidden document, since its cursor would name that.
+- Restoring a zip sets its matters first, with the restorer on each restricted team until the end. Setting them last would leave the text open meanwhile.
+- In a dispute between restores, settings are held back and given up as shares are. Keeping them as void ones would be safer for a restriction, but a drill's would then narrow the real cluster.
+
+## 100,000 matters
+
+FIGURES
+
+The flags `--restricted` and `import --matters` are off by default, since most matters are open and most imports are of one matter.
