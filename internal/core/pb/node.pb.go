@@ -1444,7 +1444,10 @@ type PolicyMessage_Compare struct {
 	Settings       uint64   `protobuf:"fixed64,6,opt,name=settings,proto3" json:"settings,omitempty"`
 	SettingBuckets []uint64 `protobuf:"fixed64,7,rep,packed,name=setting_buckets,json=settingBuckets,proto3" json:"setting_buckets,omitempty"`
 	// The asker wants the whole list in one answer.
-	Whole         bool `protobuf:"varint,8,opt,name=whole,proto3" json:"whole,omitempty"`
+	Whole bool `protobuf:"varint,8,opt,name=whole,proto3" json:"whole,omitempty"`
+	// If it lacks many settings, it wants only the buckets that leave this remainder, since it asks other nodes for the rest.
+	Part          uint32 `protobuf:"varint,9,opt,name=part,proto3" json:"part,omitempty"`
+	Parts         uint32 `protobuf:"varint,10,opt,name=parts,proto3" json:"parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1526,6 +1529,20 @@ func (x *PolicyMessage_Compare) GetWhole() bool {
 		return x.Whole
 	}
 	return false
+}
+
+func (x *PolicyMessage_Compare) GetPart() uint32 {
+	if x != nil {
+		return x.Part
+	}
+	return 0
+}
+
+func (x *PolicyMessage_Compare) GetParts() uint32 {
+	if x != nil {
+		return x.Parts
+	}
+	return 0
 }
 
 // Difference answers a Compare, whose run and time it repeats, with the records that the asker may lack.
@@ -2095,7 +2112,7 @@ const file_internal_core_pb_node_proto_rawDesc = "" +
 	"\tlimit_day\x18\x1d \x01(\x04R\blimitDay\x1a>\n" +
 	"\bCounters\x12\x1a\n" +
 	"\baccounts\x18\x01 \x03(\rR\baccounts\x12\x16\n" +
-	"\x06totals\x18\x02 \x03(\x04R\x06totals\"\xc2\n" +
+	"\x06totals\x18\x02 \x03(\x04R\x06totals\"\xec\n" +
 	"\n" +
 	"\rPolicyMessage\x12<\n" +
 	"\acompare\x18\x01 \x01(\v2 .quillmesh.PolicyMessage.CompareH\x00R\acompare\x12E\n" +
@@ -2105,7 +2122,7 @@ const file_internal_core_pb_node_proto_rawDesc = "" +
 	"\x05offer\x18\x03 \x01(\v2\x1e.quillmesh.PolicyMessage.OfferH\x00R\x05offer\x126\n" +
 	"\x05saved\x18\x04 \x01(\v2\x1e.quillmesh.PolicyMessage.SavedH\x00R\x05saved\x123\n" +
 	"\x04news\x18\x05 \x01(\v2\x1d.quillmesh.PolicyMessage.NewsH\x00R\x04news\x120\n" +
-	"\x03ask\x18\x06 \x01(\v2\x1c.quillmesh.PolicyMessage.AskH\x00R\x03ask\x1a\xc6\x01\n" +
+	"\x03ask\x18\x06 \x01(\v2\x1c.quillmesh.PolicyMessage.AskH\x00R\x03ask\x1a\xf0\x01\n" +
 	"\aCompare\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
 	"\asummary\x18\x03 \x03(\x04R\asummary\x12\x14\n" +
@@ -2113,7 +2130,10 @@ const file_internal_core_pb_node_proto_rawDesc = "" +
 	"\acovered\x18\x05 \x01(\x04R\acovered\x12\x1a\n" +
 	"\bsettings\x18\x06 \x01(\x06R\bsettings\x12'\n" +
 	"\x0fsetting_buckets\x18\a \x03(\x06R\x0esettingBuckets\x12\x14\n" +
-	"\x05whole\x18\b \x01(\bR\x05wholeJ\x04\b\x02\x10\x03\x1a\xaa\x02\n" +
+	"\x05whole\x18\b \x01(\bR\x05whole\x12\x12\n" +
+	"\x04part\x18\t \x01(\rR\x04part\x12\x14\n" +
+	"\x05parts\x18\n" +
+	" \x01(\rR\x05partsJ\x04\b\x02\x10\x03\x1a\xaa\x02\n" +
 	"\n" +
 	"Difference\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +

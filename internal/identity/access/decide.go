@@ -78,7 +78,7 @@ func (t *Table) levelIn(f filing, g *auth.Grant, need Need, walls Scopes) (given
 		return noAccess
 	}
 	values := t.settings.valuesOf(f.matter)
-	team := t.settings.teamLevel(values, g.Name, g.Groups)
+	team := teamLevel(values, g.Name, g.Groups)
 	if f.isIn(g.Reads) {
 		given = mayRead
 	}

@@ -4,9 +4,6 @@ import (
 	"iter"
 	"slices"
 	"strings"
-	"unique"
-
-	"github.com/google/btree"
 
 	"quillmesh.dev/quillmesh/internal/identity/latest"
 )
@@ -47,45 +44,32 @@ type SettingChange struct {
 	Replaces []uint64
 }
 
-// settings are the matters and the filings. A firm may have 100,000 matters, so this keeps only what decides a right
-// or picks a matter for a list, and gives matters and members numbers. Titles stay on the disk.
+// settings are the matters and the filings. A firm may have 100,000 matters, so this keeps only their terms. Titles stay on the disk.
 type settings struct {
-	matters  []matter
-	numbers  map[string]uint32     // of the matters
-	inOrder  *btree.BTreeG[string] // their IDs
-	members  map[subject]uint32
-	everOn   [][]uint32 // by member: the matters whose teams have had it
+	blocks  []*[mattersPerBlock]matter // which never move
+	numbers map[string]uint32          // of the matters
+	order   *order
+	// everOn has the numbers of the matters whose teams have had a member, with those of the others that share its bucket.
+	everOn   *[memberBuckets][]uint32
 	filings  map[string]latest.Values[string]
 	replaced latest.Replaced
 }
 
+const mattersPerBlock, memberBuckets = 256, 4096
+
 type matter struct {
 	id     string
 	values latest.Values[terms]
+	first  [1]latest.Value[terms] // is where values lies, unless changes have raced
 }
 
-// terms are a Matter without its title.
-type terms struct {
-	team       []seat // in order
-	client     string
-	providers  unique.Handle[string] // each between spaces; the zero one for all
-	restricted bool
+func (s *settings) matter(number uint32) *matter {
+	return &s.blocks[number/mattersPerBlock][number%mattersPerBlock]
 }
 
-// A seat is a member's number, and then its level in two bits.
-type seat uint32
+func (s *settings) everOnWith(who seat) *[]uint32 { return &s.everOn[who>>32%memberBuckets] }
 
-func (s seat) member() uint32 { return uint32(s >> 2) }
-func (s seat) level() level   { return level(s & 3) }
-
-func (t *terms) levelOf(member uint32) level {
-	if i, _ := slices.BinarySearch(t.team, seat(member<<2)); i < len(t.team) && t.team[i].member() == member {
-		return t.team[i].level()
-	}
-	return noAccess
-}
-
-// ApplySetting takes each change once, in any order.
+// ApplySetting takes each change once, in any order. It keeps none of its texts.
 func (t *Table) ApplySetting(c SettingChange) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -109,13 +93,13 @@ func (t *Table) ReplaceSettings(changes iter.Seq2[SettingChange, error]) error {
 
 func (s *settings) apply(c SettingChange) {
 	if s.replaced == nil {
-		const degree = 32
-		s.numbers, s.inOrder, s.members = map[string]uint32{}, btree.NewOrderedG[string](degree), map[subject]uint32{}
+		s.numbers, s.order, s.everOn = map[string]uint32{}, new(order), new([memberBuckets][]uint32)
 		s.filings, s.replaced = map[string]latest.Values[string]{}, latest.Replaced{}
 	}
 	switch c.Kind {
 	case OfFiling:
-		s.filings[c.Name] = s.filings[c.Name].With(latest.Value[string]{Change: c.Change, Is: c.FiledIn}, c.Replaces, s.replaced)
+		value := latest.Value[string]{Change: c.Change, Is: strings.Clone(c.FiledIn)}
+		s.filings[strings.Clone(c.Name)] = s.filings[c.Name].With(value, c.Replaces, s.replaced)
 	case OfMatter:
 		s.applyToMatter(c)
 	}
@@ -124,41 +108,27 @@ func (s *settings) apply(c SettingChange) {
 func (s *settings) applyToMatter(c SettingChange) {
 	number, known := s.numbers[c.Name]
 	if !known {
-		number = uint32(len(s.matters))
-		s.matters, s.numbers[c.Name] = append(s.matters, matter{id: c.Name}), number
-		s.inOrder.ReplaceOrInsert(c.Name)
+		if number = uint32(len(s.numbers)); number%mattersPerBlock == 0 {
+			s.blocks = append(s.blocks, new([mattersPerBlock]matter))
+		}
+		m := s.matter(number)
+		m.id, m.values = strings.Clone(c.Name), m.first[:0]
+		s.numbers[m.id] = number
 	}
-	m, next := &s.matters[number], s.termsOf(c.Matter)
-	for _, seat := range next.team {
-		isOn := func(v latest.Value[terms]) bool { return v.Is.levelOf(seat.member()) != noAccess }
-		if !slices.ContainsFunc(m.values, isOn) {
-			s.everOn[seat.member()] = append(s.everOn[seat.member()], number)
+	m, next := s.matter(number), termsOf(c.Matter)
+	for i := range next.teamSize() {
+		who := next.seat(i)
+		if !slices.ContainsFunc(m.values, func(v latest.Value[terms]) bool { return v.Is.levelOf(who) != noAccess }) {
+			*s.everOnWith(who) = append(*s.everOnWith(who), number)
 		}
 	}
 	m.values = m.values.With(latest.Value[terms]{Change: c.Change, Is: next}, c.Replaces, s.replaced)
 }
 
-func (s *settings) termsOf(m Matter) terms {
-	t := terms{team: make([]seat, len(m.Team)), client: m.Client, restricted: m.Restricted}
-	if m.Providers != nil {
-		t.providers = unique.Make(" " + strings.Join(m.Providers, " ") + " ")
-	}
-	for i, member := range m.Team {
-		number, known := s.members[member.subject()]
-		if !known {
-			number = uint32(len(s.everOn))
-			s.members[member.subject()], s.everOn = number, append(s.everOn, nil)
-		}
-		t.team[i] = seat(number<<2) | seat(levelOf(member.Role))
-	}
-	slices.Sort(t.team)
-	return t
-}
-
 // valuesOf gives none for a matter that has no settings.
 func (s *settings) valuesOf(matter string) latest.Values[terms] {
 	if number, known := s.numbers[matter]; known {
-		return s.matters[number].values
+		return s.matter(number).values
 	}
 	return nil
 }

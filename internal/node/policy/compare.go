@@ -2,6 +2,8 @@ package policy
 
 import (
 	"context"
+	"slices"
+	"strings"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/problem"
@@ -114,7 +116,9 @@ func (l *List) compare(hurried bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	asked := round{l.run, max(time.Since(l.opened), 1)}
-	for _, peer := range l.cluster().Peers {
+	peers := l.cluster().Peers
+	slices.SortFunc(peers, func(a, b Peer) int { return strings.Compare(a.Name, b.Name) })
+	for place, peer := range peers {
 		if !peer.Answering && !hurried {
 			continue
 		}
@@ -124,7 +128,7 @@ func (l *List) compare(hurried bool) {
 		} else if l.answers[peer.Name].isHeld {
 			covered = 0 // What was held back must be sent again.
 		}
-		l.config.Send(peer.Name, compareMessage(asked, known, l.settingsQueryFor(peer.Name), covered))
+		l.config.Send(peer.Name, compareMessage(asked, known, l.settingsQueryFor(peer.Name, place, len(peers)), covered))
 	}
 }
 
@@ -195,10 +199,12 @@ func (l *List) hearDifference(from string, run uint64, a answer, theirs Stamp, r
 	if a.isHeld = l.takeFrom(a, records); run != l.run || a.asked <= l.adoptedAt {
 		return
 	}
-	if l.answeredInPart[from] = a.isPartial; a.isPartial && !a.isHeld {
+	if a.isPartial && !a.isHeld {
+		l.partialAnswers[from]++
 		signal(l.toCompare)
 		return
 	}
+	delete(l.partialAnswers, from)
 	l.gate.learn(from, theirs)
 	if a.asked > l.answers[from].asked {
 		l.answers[from] = a

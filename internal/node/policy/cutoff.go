@@ -32,6 +32,8 @@ type maker struct {
 	Lifted  []string  `json:"lifted,omitempty"`  // the IDs of the walls that had once stood in the way
 	Restore string    `json:"restore,omitempty"` // the last of the whole cluster
 	Filed   []string  `json:"filed,omitempty"`   // the other names that a shared document had, which a wall may match
+
+	held []holder // once it has been worked out
 }
 
 // cutoff follows a wall or a revocation.
@@ -54,7 +56,7 @@ func (c *cutoff) lists(a *act) bool {
 func (l *List) makerOf(by *access.Caller, doc string) *maker {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return &maker{by.ID, by.Name, by.Issued, by.Groups, l.access.LiftedWalls(by, doc), l.cutoffs.lastRestore, l.access.FiledNames(doc)}
+	return &maker{by.ID, by.Name, by.Issued, by.Groups, l.access.LiftedWalls(by, doc), l.cutoffs.lastRestore, l.access.FiledNames(doc), nil}
 }
 
 // A holder is one credential, or else a name or a group.
@@ -103,7 +105,12 @@ func eachAct(acts []*act) iter.Seq[*act] {
 	}
 }
 
-func (a *act) holders() []holder { return append(holders(a.ID, []string{a.Name}, a.Groups), everyone) }
+func (a *act) holders() []holder {
+	if a.held != nil {
+		return a.held
+	}
+	return append(holders(a.ID, []string{a.Name}, a.Groups), everyone)
+}
 
 // A bar is a wall, a revocation, or a restore of the whole cluster.
 type bar struct {
@@ -250,10 +257,11 @@ func (c *cutoffs) indexAct(a *act) {
 func (c *cutoffs) indexSetting(a *act) {
 	key := strings.Join(append([]string{a.ID, a.Restore}, a.Lifted...), "\n") // A credential's ID implies the rest.
 	if first := c.settingsBy[key]; first != nil {
-		first.settings = append(first.settings, a.checksum)
+		a.maker, first.settings = first.maker, append(first.settings, a.checksum)
 		return
 	}
-	c.settingsBy[key] = a
+	a.maker = new(*a.maker) // Others may be reading the record's.
+	a.held, c.settingsBy[key] = a.holders(), a
 	c.indexAct(a)
 }
 
@@ -279,7 +287,7 @@ func (l *List) noteCutoffs(r record) (changesEarlier bool) {
 		} else {
 			c.indexAct(a)
 		}
-		for _, b := range c.against(r) {
+		for _, b := range c.againstAct(a) {
 			c.judge(b, a)
 		}
 	}

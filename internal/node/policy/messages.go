@@ -21,7 +21,7 @@ func (l *List) Hear(from string, message []byte) {
 	case *pb.PolicyMessage_Compare_:
 		var theirs summary
 		if copy(theirs[:], kind.Compare.Summary) == len(theirs) {
-			settings := settingsQuery{kind.Compare.Settings, kind.Compare.SettingBuckets, kind.Compare.Whole}
+			settings := settingsQuery{kind.Compare.Settings, kind.Compare.SettingBuckets, kind.Compare.Whole, kind.Compare.Part, kind.Compare.Parts}
 			l.hearCompare(from, round{kind.Compare.Run, time.Duration(kind.Compare.Asked)}, theirs, settings, Stamp(kind.Compare.Covered))
 		}
 	case *pb.PolicyMessage_Difference_:
@@ -61,6 +61,7 @@ func (l *List) Hear(from string, message []byte) {
 func compareMessage(r round, ours summary, settings settingsQuery, covered Stamp) []byte {
 	compare := &pb.PolicyMessage_Compare{Run: r.run, Asked: int64(r.asked), Summary: ours[:], Covered: uint64(covered)}
 	compare.Settings, compare.SettingBuckets, compare.Whole = settings.sum, settings.buckets, settings.whole
+	compare.Part, compare.Parts = settings.part, settings.parts
 	return pb.Encode(&pb.PolicyMessage{Kind: &pb.PolicyMessage_Compare_{Compare: compare}})
 }
 
@@ -146,6 +147,7 @@ func (l *List) find(encoded []byte) (record, bool) {
 }
 
 func (l *List) readAll(encoded [][]byte) (records []record, err error) {
+	records = make([]record, 0, len(encoded))
 	for _, data := range encoded {
 		r, err := l.read(data)
 		if err != nil {

@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -8,11 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
-	"quillmesh.dev/quillmesh/internal/core/pb"
 	"quillmesh.dev/quillmesh/internal/identity/access"
-	"quillmesh.dev/quillmesh/internal/identity/auth"
 	"quillmesh.dev/quillmesh/internal/identity/latest"
 	"quillmesh.dev/quillmesh/internal/problem"
 	"quillmesh.dev/quillmesh/internal/wire"
@@ -21,66 +18,15 @@ import (
 // A setting is a record with a key and a whole value, such as a matter or a filing. Package latest says which of them stand.
 // Since one may give rights and take them, it is admitted as a share is, and confirmed as a wall is.
 
-// settingPrefix begins the bytes of a setting, and of no JSON.
-const settingPrefix = 1
-
 var errSettingChanged = problem.New(problem.Changed, "this has been changed since you read it, so nothing was done: "+
 	"read it again, and send a new request if you still want this")
 
-func decodeSetting(r record) (record, error) {
-	var m pb.PolicySetting
-	err := proto.Unmarshal(r.encoded[1:], &m)
-	matter, by := m.GetMatter(), m.GetMaker()
-	r.setting = &access.SettingChange{
-		Setting: access.Setting{
-			Key: access.Key{Kind: access.Kind(m.Kind), Name: m.Name}, FiledIn: m.FiledIn,
-			Matter: access.Matter{Title: matter.GetTitle(), Client: matter.GetClient(), Restricted: matter.GetRestricted()},
-		},
-		Change: latest.Change{ID: r.checksum(), Tag: m.Tag, Depth: m.Depth}, Replaces: m.Replaces,
-	}
-	value := &r.setting.Matter
-	if matter.GetLimitsProviders() {
-		value.Providers = append([]string{}, matter.Providers...)
-	}
-	value.Team = slices.Grow(value.Team, len(matter.GetTeam()))
-	for _, member := range matter.GetTeam() {
-		value.Team = append(value.Team, access.TeamMember{Name: member.Name, Group: member.Group, Role: auth.Role(member.Role)})
-	}
-	r.maker = &maker{ID: by.GetId(), Name: by.GetName(), Issued: time.Unix(0, by.GetIssuedNs()), Groups: by.GetGroups(), Lifted: by.GetLiftedWalls(), Restore: by.GetRestore()}
-	r.shutsOut, r.fence.IfMatch = true, m.IfMatch
-	return r, err
-}
-
-// settingMessage has only a setting's key and value.
-func settingMessage(s access.Setting) *pb.PolicySetting {
-	m := &pb.PolicySetting{Kind: uint32(s.Kind), Name: s.Name, FiledIn: s.FiledIn}
-	if matter := s.Matter; s.Kind == access.OfMatter {
-		m.Matter = &pb.PolicySetting_Matter{
-			Title: matter.Title, Client: matter.Client, Restricted: matter.Restricted,
-			LimitsProviders: matter.Providers != nil, Providers: matter.Providers,
-		}
-		for _, member := range matter.Team {
-			m.Matter.Team = append(m.Matter.Team, &pb.PolicySetting_Member{Name: member.Name, Group: member.Group, Role: string(member.Role)})
-		}
-	}
-	return m
-}
-
 // newSetting makes the record of a change that follows all that stands at this node.
 func (l *List) newSetting(s access.Setting, fence Fence, by *access.Caller) (record, error) {
-	m, key := settingMessage(s), fence.Key
-	if key == "" {
-		key = rand.Text()
-	}
-	request := sha256.Sum256(pb.Append([]byte(by.Name+"\n"+key+"\n"), m))
-	m.Tag, m.IfMatch = binary.BigEndian.Uint64(request[:]), fence.IfMatch
-	m.Replaces, m.Depth = l.access.Standing(s.Key).Next()
-	made := l.makerOf(by, "")
-	m.Maker = &pb.PolicySetting_Maker{Id: made.ID, Name: made.Name, Groups: made.Groups, LiftedWalls: made.Lifted, Restore: made.Restore}
-	if !made.Issued.IsZero() {
-		m.Maker.IssuedNs = made.Issued.UnixNano()
-	}
-	return decodeRecord(pb.Append([]byte{settingPrefix}, m))
+	request := sha256.Sum256(append(encodeValue(s), by.Name+"\n"+cmp.Or(fence.Key, rand.Text())...))
+	change := access.SettingChange{Setting: s, Change: latest.Change{Tag: binary.BigEndian.Uint64(request[:])}}
+	change.Replaces, change.Depth = l.access.Standing(s.Key).Next()
+	return encodeSetting(change, fence.IfMatch, l.makerOf(by, ""))
 }
 
 // offerSetting is Offer for a setting. It needs a current list even without security, so that it replaces every change that has been confirmed.

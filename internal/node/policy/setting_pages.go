@@ -2,41 +2,50 @@ package policy
 
 import (
 	"log/slog"
-	"math/rand/v2"
+	"maps"
+	"slices"
 
 	"github.com/klauspost/compress/zstd"
 
 	"quillmesh.dev/quillmesh/internal/core/pb"
+	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 // A comparison names a list's settings by one checksum. If that differs, and the list's latest steps do not show why,
 // the asker is told that the answer is partial, and asks again with a checksum for each bucket. It is then sent those
-// that differ, a page at a time. A partial answer brings records, and is no word on whether a list is whole.
+// that differ, a page at a time, and a part from each peer if they are many. A partial answer brings records, and is no word on whether a list is whole.
 
-// settingsPerPage is some 4 MB, before it is compressed to a quarter of that.
-const settingsPerPage = 16_000
+const (
+	// fewSettings are sent by every peer that is asked. More are divided among them.
+	fewSettings = 4000
+	// settingsPerPage is some 16 MB, before it is compressed to a third of that.
+	settingsPerPage = 64_000
+)
 
 // settingsQuery is what a comparison says of the asker's settings.
 type settingsQuery struct {
-	sum     uint64
-	buckets []uint64 // or none
-	whole   bool     // all are wanted, in one answer
+	sum         uint64
+	buckets     []uint64 // or none
+	whole       bool     // all are wanted, in one answer
+	part, parts uint32
 }
 
-// settingsQueryFor gives the buckets only when they are likely to be needed, since they take 16 kB. The caller holds the lock.
-func (l *List) settingsQueryFor(peer string) settingsQuery {
+// settingsQueryFor gives the buckets only when they are likely to be needed, since they take 16 kB.
+// A peer's part moves on with each of its partial answers, in case another peer gives none. The caller holds the lock.
+func (l *List) settingsQueryFor(peer string, place, peers int) settingsQuery {
 	if l.wanted != nil {
 		return settingsQuery{whole: true}
 	}
-	q := settingsQuery{sum: l.records.settings.sum}
-	if q.sum != 0 && (l.answeredInPart[peer] || !l.Complete()) {
+	partial := l.partialAnswers[peer]
+	q := settingsQuery{sum: l.records.settings.sum, part: uint32((place + partial) % peers), parts: uint32(peers)}
+	if q.sum != 0 && (partial > 0 || !l.Complete()) {
 		q.buckets = l.records.settings.summary()
 	}
 	return q
 }
 
-// differingFrom gives the checksums for one page. Each begins at a random bucket, so that several peers send different ones.
+// differingFrom gives the checksums for one page, in order.
 func (s *settingSet) differingFrom(q settingsQuery) (page []uint64, isPartial bool) {
 	switch {
 	case q.sum == s.sum || s.count == 0:
@@ -46,29 +55,63 @@ func (s *settingSet) differingFrom(q settingsQuery) (page []uint64, isPartial bo
 	case len(q.buckets) != settingBuckets:
 		return nil, true
 	}
-	own, first := s.summary(), rand.N(settingBuckets)
-	for i := range settingBuckets {
-		if bucket := (first + i) % settingBuckets; own[bucket] != q.buckets[bucket] {
-			if len(page) >= settingsPerPage && !q.whole && len(s.buckets[bucket]) > 0 {
-				return page, true
-			}
+	var differing []int
+	count := 0
+	for bucket, sum := range s.summary() {
+		if sum != q.buckets[bucket] {
+			differing, count = append(differing, bucket), count+len(s.buckets[bucket])
+		}
+	}
+	sendsAll := q.whole || count <= fewSettings
+	for _, bucket := range differing {
+		if sendsAll || uint32(bucket)%max(q.parts, 1) == q.part && len(page) < settingsPerPage {
 			page = append(page, s.buckets[bucket]...)
 		}
 	}
-	return page, false
+	return page, len(page) < count
+}
+
+// readPage gives the settings' bytes, each after its length. A bucket's lie together on the disk.
+func (l *List) readPage(page []uint64) (all wire.Writer, _ error) {
+	l.mu.Lock()
+	unsaved := maps.Clone(l.unsavedSettings)
+	l.mu.Unlock()
+	left := len(page)
+	add := func(checksum uint64, encoded []byte) {
+		if _, isWanted := slices.BinarySearch(page, checksum); isWanted {
+			all.Bytes(encoded)
+			left--
+		}
+	}
+	for checksum, encoded := range unsaved {
+		add(checksum, encoded)
+	}
+	for first, next := 0, 0; first < len(page); first = next {
+		for next < len(page) && bucketOf(page[next]) == bucketOf(page[first]) {
+			next++
+		}
+		err := l.config.Disk.Scan(settingsTable.Key(page[first]), append(settingsTable.Key(page[next-1]), 0), func(key, value []byte) bool {
+			if checksum := kv.LastNumber(key); unsaved[checksum] == nil {
+				add(checksum, value)
+			}
+			return true
+		})
+		if err != nil {
+			return all, err
+		}
+	}
+	if left > 0 {
+		return all, errSettingUnread
+	}
+	return all, nil
 }
 
 // sendWithSettings completes an answer from the disk. Only one is made for each peer at a time.
 func (l *List) sendWithSettings(to string, answer *pb.PolicyMessage_Difference, page []uint64) {
-	var all wire.Writer
-	for _, checksum := range page {
-		r, err := l.loadSetting(checksum)
-		if err != nil {
-			slog.Error("cannot send a matter or a filing to another node", "error", err)
-			answer.Partial = true
-			break
-		}
-		all.Bytes(r.encoded)
+	all, err := l.readPage(page)
+	if err != nil {
+		slog.Error("cannot send some matters or filings to another node", "error", err)
+		answer.Partial = true
 	}
 	packer, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1)) // Only a bad option fails.
 	answer.Settings = packer.EncodeAll(all, nil)

@@ -162,7 +162,7 @@ func fill(d *disk, from, to int) {
 }
 
 func TestNodesFetchOnlyTheSettingsThatTheyLack(t *testing.T) {
-	const matters = settingsPerPage + 4000
+	const matters = fewSettings + 2000
 	run(t, three, func(n *network) {
 		n.stop(three...)
 		fill(n.disks["a1"], 0, matters)

@@ -1,0 +1,121 @@
+package policy
+
+import (
+	"time"
+	"unsafe"
+
+	"quillmesh.dev/quillmesh/internal/identity/access"
+	"quillmesh.dev/quillmesh/internal/identity/auth"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// A node reads 100,000 settings before it is ready. So they have a codec of their own, and their texts are read in place.
+//
+//	settingPrefix, kind, name, value, tag, depth, replaces, if-match, maker, extension
+//
+// The value has its length before it, so that a kind of a later build is kept and passed on.
+
+// settingPrefix begins the bytes of a setting, and of no JSON.
+const settingPrefix = 1
+
+// encodeValue gives all of a setting that its request chose.
+func encodeValue(s access.Setting) wire.Writer {
+	var w, value wire.Writer
+	if m := s.Matter; s.Kind == access.OfMatter {
+		value.Text(m.Title)
+		value.Text(m.Client)
+		value.Bool(m.Restricted)
+		value.Bool(m.Providers != nil)
+		writeTexts(&value, m.Providers)
+		value.Count(len(m.Team))
+		for _, member := range m.Team {
+			value.Text(member.Name)
+			value.Text(member.Group)
+			value.Text(string(member.Role))
+		}
+	} else {
+		value.Text(s.FiledIn)
+	}
+	w.Byte(settingPrefix)
+	w.Uint(uint64(s.Kind))
+	w.Text(s.Name)
+	w.Bytes(value)
+	return w
+}
+
+func encodeSetting(c access.SettingChange, ifMatch []string, by *maker) (record, error) {
+	w := encodeValue(c.Setting)
+	w.Fixed64(c.Tag)
+	w.Uint(uint64(c.Depth))
+	w.Count(len(c.Replaces))
+	for _, tag := range c.Replaces {
+		w.Fixed64(tag)
+	}
+	writeTexts(&w, ifMatch)
+	w.Text(by.ID)
+	w.Text(by.Name)
+	w.Int(by.Issued.Unix())
+	w.Uint(uint64(by.Issued.Nanosecond()))
+	writeTexts(&w, by.Groups)
+	writeTexts(&w, by.Lifted)
+	w.Text(by.Restore)
+	w.EmptyExtension()
+	return decodeRecord(w)
+}
+
+func writeTexts(w *wire.Writer, texts []string) {
+	w.Count(len(texts))
+	for _, text := range texts {
+		w.Text(text)
+	}
+}
+
+// inPlace reads a record's bytes, which never change. Whoever keeps one of its texts must copy that, or keeps them all.
+type inPlace struct{ *wire.Reader }
+
+func (r inPlace) text() string {
+	b := r.Bytes()
+	return unsafe.String(unsafe.SliceData(b), len(b))
+}
+
+func (r inPlace) texts() []string {
+	texts := make([]string, r.Count())
+	for i := range texts {
+		texts[i] = r.text()
+	}
+	return texts
+}
+
+func decodeSetting(r record) (record, error) {
+	in, c := inPlace{wire.NewReader(r.encoded[1:])}, new(access.SettingChange)
+	c.Kind, c.Name = access.Kind(in.Below(1<<32)), in.text()
+	value := inPlace{wire.NewReader(in.Bytes())}
+	switch c.Kind {
+	case access.OfMatter:
+		c.Matter = value.matter()
+	case access.OfFiling:
+		c.FiledIn = value.text()
+	}
+	c.ID, c.Tag, c.Depth = r.checksum(), in.Fixed64(), uint32(in.Below(1<<32))
+	for range in.Count() {
+		c.Replaces = append(c.Replaces, in.Fixed64())
+	}
+	r.setting, r.shutsOut, r.fence.IfMatch = c, true, in.texts()
+	r.maker = &maker{ID: in.text(), Name: in.text(), Issued: time.Unix(in.Int(), int64(in.Uint())), Groups: in.texts(), Lifted: in.texts(), Restore: in.text()}
+	if in.SkipExtension(); value.Err() != nil {
+		in.Fail()
+	}
+	return r, in.End()
+}
+
+func (r inPlace) matter() access.Matter {
+	m := access.Matter{Title: r.text(), Client: r.text(), Restricted: r.Bool()}
+	if limits, providers := r.Bool(), r.texts(); limits {
+		m.Providers = providers
+	}
+	m.Team = make([]access.TeamMember, r.Count())
+	for i := range m.Team {
+		m.Team[i] = access.TeamMember{Name: r.text(), Group: r.text(), Role: auth.Role(r.text())}
+	}
+	return m
+}
