@@ -65,7 +65,6 @@ func (v Conditional) SetMatter(ctx context.Context, id string, settings MatterSe
 			return nil, err
 		}
 	}
-	settings.Team = append([]TeamMember{}, settings.Team...) // A request with no field at all is taken for a slip.
 	return v.changePolicy(ctx, matterPath(id), settings)
 }
 

@@ -24,6 +24,7 @@ All that was done since the backup is undone, so first do these again:
 
   revoke the credentials that were revoked, and end the shares that were ended
   raise the walls that were raised
+  change the matters that were changed, and refile what was refiled
   place the legal holds that were placed
   erase the documents and named versions that were erased
 

@@ -35,6 +35,19 @@ A change whose maker was shut out before it was confirmed is void, by the cutoff
 
 ## 100,000 matters
 
-FIGURES
+A setting's bytes stay on the disk. The list keeps its checksum, and `access` keeps its terms: a hash and a role for each member, the providers and the client. Titles are read when they are shown.
+
+Teams of eight, from 30,000 people, at the farthest site on standard links. Three nodes shared three cores of a crowded machine (`TestANodeStartsWithAFirmsMatters`, three starts each).
+
+| | live heap, MB | resident after 2 s, MB | ready, s | ready on a blank disk, s |
+| --- | --- | --- | --- | --- |
+| one matter | | 87-91 | 1.06-1.11 | 1.10-1.11 |
+| as JSON records, like walls (a sketch, alone in its process) | 223 more | | 3.5 more | |
+| protobuf; members by number, in a map; IDs in a B-tree; each peer sends random pages | 35.6 more | 168-187 | 3.65-4.24 | 6.9-7.6 |
+| own codec, read in place; members by hash; IDs sorted only for a list; each peer sends its part (chosen) | 28.4 more | 159-164 | 1.65-1.89 | 3.4-4.1 |
+
+We guessed that protobuf would do. It made 50 allocations a record, and looking up eight members in a map missed the cache about as often: 2.8 s to open the list, against 0.77 s now.
+
+Two lists that differ are mended by 2,048 buckets, whose checksums are sent only when the latest steps do not explain the difference. A node that lacks one setting is sent about fifty. One act stands for all of a maker's settings in the index of cutoffs.
 
 The flags `--restricted` and `import --matters` are off by default, since most matters are open and most imports are of one matter.

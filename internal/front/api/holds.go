@@ -2,6 +2,7 @@ package api
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -140,16 +141,29 @@ func (s *server) holds(c *call) error {
 		}
 		query.Holder = c.who.name()
 	}
-	page, err := tokens.HoldsOp.Do(&c.req, query)
+	page, err := c.visibleHolds(query)
 	if err != nil {
 		return err
 	}
 	answer := holdsAnswer{Next: page.Next, Stale: page.Stale}
 	for _, h := range page.Holds {
-		if c.who.decide(toAccount, h.Doc) != access.Allowed {
-			continue
-		}
 		answer.Holds = append(answer.Holds, listedHold{h.Doc, h.ID, h.Holder.Name, h.Holder.Credential, h.Handle, h.Tokens, h.Expires.UTC(), h.Day.UTC(), h.Model})
 	}
 	return c.reply(answer)
+}
+
+// visibleHolds asks again without the documents that a matter hides. To leave out their rows is not enough, since a page's cursor names its last.
+func (c *call) visibleHolds(query tokens.HoldQuery) (tokens.HoldPage, error) {
+	for {
+		page, err := tokens.HoldsOp.Do(&c.req, query)
+		excepted := len(query.Except)
+		for _, h := range page.Holds {
+			if c.who.decide(toAccount, h.Doc) != access.Allowed && !slices.Contains(query.Except, h.Doc) {
+				query.Except = append(query.Except, h.Doc)
+			}
+		}
+		if err != nil || len(query.Except) == excepted {
+			return page, err
+		}
+	}
 }

@@ -154,22 +154,13 @@ func (s *server) matters(c *call) error {
 
 func (s *server) setMatter(c *call) error {
 	id := c.r.PathValue("id")
-	var request struct { // as matterSettings, but it tells what is absent
-		Title      *string             `json:"title"`
-		Client     *string             `json:"client"`
-		Team       []access.TeamMember `json:"team"`
-		Restricted *bool               `json:"restricted"`
-		Providers  []string            `json:"providers"`
-	}
+	var request matterSettings
 	if err := cmp.Or(checkMatterID(id), s.decode(c, &request)); err != nil {
 		return err
 	}
-	if request.Title == nil && request.Client == nil && request.Team == nil && request.Restricted == nil && request.Providers == nil {
-		return problem.New(problem.BadRequest, "give the matter's title, client, team, restricted and providers: what is left out is cleared")
-	}
-	m := access.Matter{
-		Title: *cmp.Or(request.Title, new("")), Client: *cmp.Or(request.Client, new("")), Restricted: *cmp.Or(request.Restricted, new(false)),
-		Team: request.Team, Providers: request.Providers,
+	m := access.Matter{Title: request.Title, Client: request.Client, Team: request.Team, Restricted: request.Restricted}
+	if request.Providers != nil {
+		m.Providers = append([]string{}, *request.Providers...)
 	}
 	if err := m.Check(); err != nil {
 		return problem.New(problem.BadRequest, "%v", err)

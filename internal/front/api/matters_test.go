@@ -2,6 +2,9 @@ package api
 
 import (
 	"archive/zip"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"regexp"
@@ -14,6 +17,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/identity/auth"
 	"quillmesh.dev/quillmesh/internal/lab"
+	"quillmesh.dev/quillmesh/internal/lab/labtest"
 	"quillmesh.dev/quillmesh/internal/standin"
 )
 
@@ -116,7 +120,7 @@ func (f *firm) askEveryRoute(name, who string, hidden []string) {
 				if query != "" && strings.Contains(request, "?") {
 					break
 				}
-				if a := ask(strings.TrimSuffix(request+"?"+query, "?"), ""); strings.Contains(a.body, `"zz`) || strings.Contains(a.body, ",zz") {
+				if a := ask(strings.TrimSuffix(request+"?"+query, "?"), ""); strings.Contains(a.body, `"zz`) || strings.Contains(a.body, ",zz") || strings.Contains(cursorIn(a.body), "zz") {
 					f.Errorf("%s?%s, by %s: %.300s", e.pattern, query, name, a.body)
 				}
 			}
@@ -163,6 +167,14 @@ func (f *firm) askEveryTool(name, who string) {
 	}
 }
 
+// cursorIn decodes a page's next.
+func cursorIn(body string) string {
+	var page struct{ Next string }
+	json.Unmarshal([]byte(body), &page)
+	decoded, _ := base64.RawURLEncoding.DecodeString(page.Next)
+	return string(decoded)
+}
+
 var toolNames = regexp.MustCompile(`"name":"(\w+)"`)
 
 func (f *firm) checkBackupHasMatter(n *lab.Node) {
@@ -183,7 +195,7 @@ func TestATeamsRolesSharesAndRefiling(t *testing.T) {
 	f := startPlainFirm(t, lab.Config{Sizes: [3]int{2, 1, 1}, Delays: &lab.Delays{}})
 	n, other := f.Nodes[0], f.Nodes[2]
 	for _, bad := range []string{
-		`{}`, `{"titel":"x"}`, `{"Title":"x"}`, `{"providers":["nobody"]}`, `{"team":[{"role":"editor"}]}`, `{"team":[{"name":"a","role":"agent"}]}`,
+		`[]`, `{"Title":"x"}`, `{"providers":["nobody"]}`, `{"team":[{"role":"editor"}]}`, `{"team":[{"name":"a","role":"agent"}]}`,
 		`{"team":[{"name":"a","group":"g","role":"editor"}]}`, `{"team":[{"name":"a","role":"editor"},{"name":"a","role":"reader"}]}`,
 	} {
 		f.definitely(n, f.admin, "PUT /v1/matters/acme", bad, 400)
@@ -261,4 +273,47 @@ func TestNothingIsAcknowledgedUnderATeamsOldRights(t *testing.T) {
 			t.Errorf("cut off: %t. The text had %d characters when the change was answered, and then %d", cutOff, len(confirmed), len(later))
 		}
 	}
+}
+
+// Without security there is no caller, and so no other change waits for the list.
+func TestMattersKeepTheirOrderWithoutSecurity(t *testing.T) {
+	t.Parallel()
+	c := labtest.StartWithClient(t, lab.Config{Delays: &lab.Standard})
+	c.Want(201, c.Do(c.Nodes[0], "", "PUT /v1/docs/letter", ""))
+	race := func(path string, bodies ...string) {
+		var racers sync.WaitGroup
+		for i, body := range bodies {
+			racers.Go(func() { c.Do(c.Nodes[2*i], "", "PUT "+path, body) })
+		}
+		racers.Wait()
+	}
+	wantEverywhere := func(nodes lab.Group, path, want string) {
+		t.Helper()
+		for _, n := range nodes {
+			if got := c.Do(n, "", "GET "+path, "").Body; !strings.Contains(got, want) {
+				t.Errorf("%s has %s, and should have %s", n, got, want)
+			}
+		}
+	}
+	labtest.Stage(t, "two changes that race", func() bool {
+		race("/v1/matters/acme", `{"restricted":true}`, `{"providers":[]}`)
+		return strings.Contains(c.Do(c.Nodes[1], "", "GET /v1/matters/acme", "").Body, `"conflict":true`)
+	})
+	wantEverywhere(c.Nodes, "/v1/matters/acme", `"restricted":true,"providers":[],"conflict":true`)
+	c.Want(200, c.Do(c.Nodes[1], "", "PUT /v1/docs/letter/matter", `{"matter":"acme"}`))
+	c.Want(200, c.Do(c.Nodes[2], "", "GET /v1/docs/letter", ""))
+
+	c.Isolate(c.Site(lab.Northmoor), lab.Silent)
+	if answer := c.Want(200, c.Do(c.Nodes[0], "", "PUT /v1/matters/acme", `{"title":"Sale"}`)); !strings.Contains(answer.Body, `"waiting":["northmoor"]`) {
+		t.Error(answer)
+	}
+	c.Want(503, c.Once(c.Nodes[2], "", "PUT /v1/matters/acme", `{"title":"Lost"}`))
+	c.Heal()
+	wantEverywhere(c.Nodes, "/v1/matters/acme?fresh=true", `"title":"Sale","client":"","team":[],"restricted":false,"stale"`)
+	c.Nodes[2].Kill()
+	if err := errors.Join(c.Nodes[2].Wipe(), c.Nodes[2].Start()); err != nil {
+		t.Fatal(err)
+	}
+	labtest.WaitReady(t, c.Nodes)
+	wantEverywhere(c.Nodes, "/v1/docs/letter/matter", `"matter":"acme"`)
 }

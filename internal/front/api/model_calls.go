@@ -55,6 +55,7 @@ func (s *server) callModel(dialect *gateway.Dialect) func(*call) error {
 		return s.gateway.Serve(c.w, gateway.Request{
 			Context: c.r.Context(), Dialect: dialect, Doc: c.doc, Owner: c.who.name(), Holder: holder, Bound: c.who.holdBound(),
 			For: onBehalfOf, Header: c.r.Header, Body: b.bytes, BodyRead: release, Lapsed: c.lapsed,
+			MayCall: func() error { return cmp.Or(c.lapse(), s.providerBar(c.doc, dialect.Name)) },
 		})
 	}
 }
@@ -83,7 +84,11 @@ func (s *server) checkProvider(c *call, provider string) error {
 			return err
 		}
 	}
-	if !s.policy.Access().AllowsProvider(c.doc, provider) {
+	return s.providerBar(c.doc, provider)
+}
+
+func (s *server) providerBar(doc, provider string) error {
+	if !s.policy.Access().AllowsProvider(doc, provider) {
 		return problem.New(problem.ProviderBarred, "this document's matter does not allow %s: call a provider that it does, or ask an administrator", provider)
 	}
 	return nil

@@ -108,6 +108,8 @@ type Request struct {
 	Body    []byte
 	// BodyRead is called once Body is no longer needed.
 	BodyRead func()
+	// MayCall, unless it is nil, is asked once the tokens are held. That takes long enough for a right to end.
+	MayCall func() error
 	// Lapsed reports whether the agent has lost its right to the answer.
 	Lapsed func() bool
 }
@@ -185,6 +187,12 @@ func (g *Gateway) Serve(w http.ResponseWriter, request Request) (err error) {
 		refusal := c.withSize(err)
 		c.withdraw(err)
 		return refusal
+	}
+	if c.MayCall != nil {
+		if err := c.MayCall(); err != nil {
+			c.end(reading{turnedAway: true})
+			return err
+		}
 	}
 	w.Header().Set(ReservationHeader, reservation)
 	defer g.abandoned.watch(c)()

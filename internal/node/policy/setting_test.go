@@ -147,6 +147,35 @@ func TestASettingThatOutlivesItsMakerOpensNothing(t *testing.T) {
 	})
 }
 
+// The disk is from before a restore, or from a restore that was given up. It opened a matter that the cluster has restricted.
+func TestADiskOfAnotherLineageOpensNoMatter(t *testing.T) {
+	for _, isDrill := range []bool{false, true} {
+		run(t, three, func(n *network) {
+			closed := access.Matter{Restricted: true, Team: teamOf(auth.Editor, "ann")}
+			n.mustSetAcme("a1", closed, Fence{})
+			backup := n.disks["a1"].backup()
+			if isDrill {
+				n.restoreAll(three, backup, true)
+			}
+			n.mustSetAcme("a1", access.Matter{Team: teamOf(auth.Editor, "eve")}, Fence{})
+			other := n.disks["c1"]
+			n.restoreAll(three, backup, true)
+			n.stop("c1")
+			n.with(func() { n.disks["c1"] = other })
+			for range 2 {
+				n.start("c1")
+				n.wantComplete(true, three...)
+				n.wantAcme(closed, false, three...)
+				n.stop("c1")
+			}
+			n.start("c1")
+			n.wantComplete(true, three...)
+			n.mustSetAcme("c1", access.Matter{Title: "Open"}, Fence{})
+			n.wantAcme(access.Matter{Title: "Open"}, false, three...)
+		})
+	}
+}
+
 // fill saves matters with teams of eight, from 30,000 people.
 func fill(d *disk, from, to int) {
 	scratch := newList(Config{})
