@@ -76,19 +76,18 @@ const (
 )
 
 // Quote notes what an edit deletes from a text that has its base. Beyond the bounds it notes nothing, and only a replay has those words.
-func (e *Edit) Quote(t *text.Doc) {
+func (e *Edit) Quote(t *text.Doc) { e.Facts[FactDeleted] = t.Deleted(e.Base, quoted(e.Patches)) }
+
+// quoted gives all of an edit's patches, or none.
+func quoted(patches []text.Patch) []text.Patch {
 	deleted := 0
-	for _, p := range e.Patches {
+	for _, p := range patches {
 		deleted += p.Delete
 	}
-	if deleted == 0 || deleted > MaxQuotedChars || len(e.Patches) > MaxQuotedPatches {
-		return
+	if deleted == 0 || deleted > MaxQuotedChars || len(patches) > MaxQuotedPatches {
+		return nil
 	}
-	pieces := make([]string, 0, 4)
-	for _, p := range e.Patches {
-		pieces = append(pieces, t.Slice(e.Base, p.At, p.At+p.Delete))
-	}
-	e.Facts[FactDeleted] = strings.Join(pieces, "")
+	return patches
 }
 
 // Deleted gives what each patch deleted, if the entry says. A large edit must have its body.

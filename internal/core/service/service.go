@@ -161,7 +161,8 @@ type call struct {
 	freshAt mesh.Instant  // of atLeast, for a History
 	checked *mesh.Vector  // the version whose races a read waits for
 
-	planning planning // of an edit
+	planning planning          // of an edit
+	inquiry  *document.Inquiry // of an edit that came while its text was being merged
 }
 
 var (
@@ -256,7 +257,7 @@ func (s *Service) Serve(tick bool) {
 		s.expireAwaited(false)
 	}
 	if tick || s.woken || writable != s.couldWrite || s.changed && len(s.waiting) <= eagerRetries {
-		s.retry()
+		s.retry(tick)
 	}
 	s.couldWrite = writable
 	for _, c := range s.submitted {
@@ -270,7 +271,7 @@ func (s *Service) Serve(tick bool) {
 	clear(s.submitted)
 	s.submitted = s.submitted[:0]
 	if s.steerSoon && writable && s.steer() {
-		s.retry()
+		s.retry(false)
 	}
 	s.decide(tick)
 	s.checkRaces()
@@ -297,11 +298,15 @@ func (s *Service) noteServing() {
 	s.serving = serving
 }
 
-func (s *Service) retry() {
+func (s *Service) retry(tick bool) {
 	waiting := s.waiting
 	s.waiting, s.unpaid, s.changed, s.woken = nil, s.unpaid[:0], false, false
 	for _, c := range waiting {
-		s.try(c)
+		if c.inquiry.IsOpen() && !tick {
+			s.waiting = append(s.waiting, c)
+		} else {
+			s.try(c)
+		}
 	}
 }
 

@@ -154,9 +154,35 @@ func (w *twins) compare() {
 			w.Fatalf("the twins' conflicts differ at %v:\n%+v\n%+v", v, slices.Collect(got.Conflicts(v, 0)), slices.Collect(want.Conflicts(v, 0)))
 		}
 	}
+	w.inquire()
 	for _, b := range w.twin.blocks {
 		if len(b.leaves) > w.limits.blockLeaves {
 			w.Fatalf("a block was left with %d leaves", len(b.leaves))
+		}
+	}
+}
+
+// inquire holds AnswerAll against the whole text at each base. Some patches reach past its end. It draws on its own random numbers.
+func (w *twins) inquire() {
+	d, r := w.sites[0].doc, rand.New(rand.NewPCG(w.twin.Version().Sum(), 0))
+	var inquiries []*Inquiry
+	for range r.IntN(3 * lookupGroup) {
+		q := &Inquiry{Base: w.held[r.IntN(len(w.held))]}
+		if d.isUsable(q.Base) && w.twin.isUsable(q.Base) && !d.IsCold(q.Base) {
+			for range r.IntN(3) {
+				q.Quoted = append(q.Quoted, Patch{At: r.IntN(d.Len(q.Base) + 3), Delete: r.IntN(30)})
+			}
+			inquiries = append(inquiries, q)
+		}
+	}
+	w.twin.AnswerAll(inquiries)
+	for _, q := range inquiries {
+		chars, want := []rune(d.Slice(q.Base, 0, 1<<30)), ""
+		for _, p := range q.Quoted {
+			want += string(chars[min(p.At, len(chars)):min(p.At+p.Delete, len(chars))])
+		}
+		if q.Length != len(chars) || q.Deleted != want {
+			w.Fatalf("the answer is %+v, want %d and %q", q, len(chars), want)
 		}
 	}
 }

@@ -18,10 +18,13 @@ type workers struct {
 	half, whole latch
 }
 
+// mergeCores is how many one document may use at once.
+func mergeCores() int { return min((runtime.GOMAXPROCS(0)+1)/2, 4) }
+
 // run needs at least one job in each round.
 func (c *workers) run() {
 	c.half.opened, c.whole.opened = make(chan struct{}), make(chan struct{})
-	for range min((runtime.GOMAXPROCS(0)+1)/2, 4) - 1 {
+	for range mergeCores() - 1 {
 		go c.work()
 	}
 	c.work()

@@ -1,0 +1,95 @@
+package document
+
+import (
+	"slices"
+
+	"quillmesh.dev/quillmesh/internal/core/job"
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// Inquiry finds out, while jobs have a text, all that admitting an edit needs of it. Its answer is what the text itself would have given.
+type Inquiry struct {
+	text.Inquiry
+	NewestLength int
+
+	doc                  *Document
+	hasEnded, isAnswered bool
+	isDeclined           bool // the text must be looked at
+}
+
+// IsOpen reports whether the Listener has yet to hear of its end. It may be nil, as for the methods below.
+func (q *Inquiry) IsOpen() bool { return q != nil && !q.hasEnded }
+
+// Answers reports whether it has ended with an answer about a document. The text was then plain, and had no pins.
+func (q *Inquiry) Answers(d *Document) bool {
+	return q != nil && q.hasEnded && q.isAnswered && q.doc == d
+}
+
+// isBare is true of a text against which no edit needs more than an Inquiry.
+func isBare(t *text.Doc) bool { return !t.MayHaveValues() && !t.MayHavePins(text.AllPinKinds) }
+
+// Inquire is for an edit on a base that has been applied, and is given its last inquiry, if it has had one.
+// It returns an open one, or else nil, which means that the edit must use TextForBase.
+func (s *Set) Inquire(d *Document, base mesh.Vector, patches []text.Patch, last *Inquiry) *Inquiry {
+	switch isKnown := last != nil && last.doc == d; {
+	case isKnown && last.IsOpen():
+		return last
+	case isKnown && last.isDeclined:
+		return nil
+	}
+	isLent := d.loan != nil && d.loan.isBrisk && d.loan.isBare
+	willBeMerged := d.text != nil && len(d.queue) > 0 && !d.text.Version().Includes(base) && isBare(d.text)
+	if !isLent && !willBeMerged {
+		return nil
+	}
+	q := &Inquiry{Inquiry: text.Inquiry{Base: base, Quoted: quoted(patches)}, doc: d}
+	d.inquiries = append(d.inquiries, q)
+	s.activate(d)
+	return q
+}
+
+// lendInquiries passes on those whose bases have been merged.
+func (s *Set) lendInquiries(d *Document) {
+	var ripe []*Inquiry
+	d.inquiries = slices.DeleteFunc(d.inquiries, func(q *Inquiry) bool {
+		isRipe := d.merged.Includes(q.Base)
+		if isRipe {
+			ripe = append(ripe, q)
+		}
+		return isRipe
+	})
+	if len(ripe) > 0 {
+		d.loan.desk.put(ripe)
+		s.startLoanJob(d, job.Quick)
+	}
+}
+
+// answerAll is for a job.
+func answerAll(t *text.Doc, inquiries []*Inquiry) {
+	asked := make([]*text.Inquiry, 0, len(inquiries))
+	for _, q := range inquiries {
+		if q.isDeclined = !isBare(t) || !isReadable(t, q.Base); !q.isDeclined {
+			asked = append(asked, &q.Inquiry)
+		}
+	}
+	t.AnswerAll(asked)
+	for _, q := range inquiries {
+		q.isAnswered, q.NewestLength = !q.isDeclined, t.Len(t.Version())
+	}
+}
+
+func (s *Set) endInquiries(inquiries []*Inquiry) {
+	for _, q := range inquiries {
+		q.hasEnded = true
+	}
+	if len(inquiries) > 0 {
+		s.listener.Available()
+	}
+}
+
+// dropInquiries ends those that no job has, because the text has come back or gone.
+func (s *Set) dropInquiries(d *Document) {
+	s.endInquiries(d.inquiries)
+	d.inquiries = nil
+}
