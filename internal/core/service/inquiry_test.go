@@ -11,6 +11,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/entry"
+	"quillmesh.dev/quillmesh/internal/core/history"
 	"quillmesh.dev/quillmesh/internal/core/job"
 	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/core/text"
@@ -49,6 +50,7 @@ type sentEdit struct {
 }
 
 func (b *busyText) run() {
+	b.history = history.NewKeeper(history.Config{Tuning: history.Tuning{IdleAfter: time.Hour}, Node: b.config.Resources}) // It starts no jobs so soon.
 	b.ask(&Create{Doc: "lease"})
 	b.applyOthers(mesh.Vector{}, text.Patch{Insert: strings.Repeat("thirty däys ", 20)})
 	for range 60 {
