@@ -8,9 +8,10 @@ import (
 
 // LoginOf is the name under which an author holds tokens and has a budget. A person who has signed on writes as "Real Name (login)".
 func LoginOf(author string) string {
-	rest, signedOn := strings.CutSuffix(author, ")")
-	if open := strings.LastIndex(rest, " ("); signedOn && open >= 0 {
-		return rest[open+2:]
+	if rest, signedOn := strings.CutSuffix(author, ")"); signedOn {
+		if open := strings.LastIndex(rest, " ("); open >= 0 {
+			return rest[open+2:]
+		}
 	}
 	return author
 }

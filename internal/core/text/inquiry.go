@@ -26,18 +26,19 @@ func (d *Doc) Deleted(base mesh.Vector, patches []Patch) string {
 
 // AnswerAll is Len and Deleted for each inquiry. In a long document they wait for memory together, and are shared among cores, as in ApplyAll.
 func (d *Doc) AnswerAll(inquiries []*Inquiry) {
-	if !d.IsLong() {
+	if !d.IsLong() || len(inquiries) == 0 {
 		for _, q := range inquiries {
 			d.answer(q)
 		}
 		return
 	}
-	groups := (len(inquiries) + lookupGroup - 1) / lookupGroup
-	onCores(mergeCores(), groups, func(i int) {
+	group := groupFor(len(inquiries))
+	c := workers{cores: coresFor(len(inquiries)), firsts: (len(inquiries) + group - 1) / group, first: func(i int) {
 		b := batches.Get().(*batch)
 		defer batches.Put(b)
-		b.answerTogether(d, inquiries[i*lookupGroup:min(len(inquiries), (i+1)*lookupGroup)])
-	})
+		b.answerTogether(d, inquiries[i*group:min(len(inquiries), (i+1)*group)])
+	}}
+	c.run()
 }
 
 func (d *Doc) answer(q *Inquiry) {
@@ -46,8 +47,7 @@ func (d *Doc) answer(q *Inquiry) {
 
 // answerTogether only reads d.
 func (b *batch) answerTogether(d *Doc, inquiries []*Inquiry) {
-	reader := *d // It has layouts of its own.
-	reader.whole, reader.part = layout{}, layout{}
+	reader := *d // It is given the lookups' layouts.
 	edits := make([]Edit, len(inquiries))
 	lookups := b.takeLookups(len(inquiries))
 	defer clearLookups(lookups)
@@ -58,10 +58,16 @@ func (b *batch) answerTogether(d *Doc, inquiries []*Inquiry) {
 		lookups[i].edit, lookups[i].base = &edits[i], versionSetOf(q.Base)
 	}
 	reader.findBlocks(lookups)
-	reader.findLeaves(lookups)
+	b.order = b.order[:0]
 	for i, s := range lookups {
-		s.giveLayouts(&reader)
+		if len(inquiries[i].Quoted) > 0 {
+			b.order = append(b.order, s)
+		}
+	}
+	reader.findLeaves(b.order)
+	for i, s := range lookups {
+		reader.whole, reader.part = s.whole, s.part
 		reader.answer(inquiries[i])
-		s.whole, s.part, reader.whole, reader.part = reader.whole, reader.part, s.whole, s.part
+		s.whole, s.part = reader.whole, reader.part
 	}
 }
