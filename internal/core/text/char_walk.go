@@ -6,7 +6,8 @@ import "unicode/utf8"
 type charWalk struct {
 	*Doc
 	base   versionSet
-	length int // of the base text
+	length int       // of the base text
+	trail  landmarks // that lies ahead
 
 	// The walk is before a segment of this leaf, unless the leaf is nowhere.
 	leaf address
@@ -30,7 +31,7 @@ func (w *charWalk) findInBase(k int) (address, int) {
 	if k == w.length {
 		return w.lastLeaf(), w.leafAt(w.lastLeaf()).stored
 	}
-	if w.leaf == nowhere || !w.walkBase(k) {
+	if w.followTrail(k); w.leaf == nowhere || !w.walkBase(k) {
 		w.leaf, w.count = w.leafOf(&w.base, k)
 		w.place, w.char = place{}, 0
 		w.walkBase(k)

@@ -8,6 +8,7 @@ type placing struct {
 	deleted  []byte // see Edit.charsToQuote
 	replaced []replaced
 	rivals   []marker
+	trail    landmarks
 }
 
 // placeFootprints has each of an edit's patches, which have been merged, find its rivals and leave its footprints.
@@ -15,6 +16,7 @@ func (m *merge) placeFootprints() {
 	x, t := &m.Doc.placing, &m.patches
 	s := m.newSearch()
 	walk := m.newCharWalk()
+	walk.trail = m.trail
 	for index, rest := 0, m.edit.Patches; len(rest) > 0; {
 		p, first := Patch{}, len(m.edit.Patches)-len(rest)
 		if p, rest = m.edit.firstWithFootprint(rest); p.Delete == 0 && p.Insert == "" {
