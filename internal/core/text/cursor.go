@@ -86,6 +86,9 @@ type leafSpan struct {
 	length int
 }
 
+// So many spans are listed at once, and so many leaves are kept on their way from memory.
+const spansAtOnce, spansAhead = 24, 3
+
 // leafSpans lists, as far as there is room, the leaves that hold the next count code points of the text
 // at v. It starts from c, at the end of a leaf, and stops at the end of its block. It reads none of them.
 func (d *Doc) leafSpans(c cursor, v *versionSet, count int, room []leafSpan) []leafSpan {

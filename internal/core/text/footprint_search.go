@@ -53,8 +53,26 @@ func (s *search) between(from, to position) {
 			a = address{a.block + 1, 0}
 			continue
 		}
+		s.prefetchAfter(a, to.leaf)
 		s.scanLeaf(a, wanted{startSlot, last(a), startSlot})
 		a = s.following(a)
+	}
+}
+
+// prefetchAfter keeps the next leaves of a long span on their way from memory: the nearer one's newest footprints, and the further one's lists.
+func (s *search) prefetchAfter(a, last address) {
+	leaves := s.blocks[a.block].leaves
+	if a.block == last.block {
+		leaves = leaves[:last.leaf+1]
+	}
+	if i := a.leaf + 2*spansAhead; i < len(leaves) {
+		prefetchAt(&leaves[i].footprints)
+		prefetchAt(&leaves[i].owner)
+	}
+	if i := a.leaf + spansAhead; i < len(leaves) {
+		l := &leaves[i].footprints
+		prefetch(l.spread[max(0, len(l.spread)-16):])
+		prefetch(l.piles[max(0, len(l.piles)-16):])
 	}
 }
 
@@ -94,9 +112,12 @@ func (s *search) scan(l *footprintList, w wanted, mayChange bool) {
 			i = min(i, len(l.spread)-l.lastBorn)
 		}
 	}
-	for i := len(l.piles) - 1; i >= 0 && !l.piles[i].newest().before(s.oldest); i-- {
+	for i := len(l.piles) - 1; i >= 0; i-- {
 		p := &l.piles[i]
-		if !w.accepts(p.footprint) {
+		if i%16 == 15 && p.newest().before(s.oldest) { // Each such look waits for memory.
+			break
+		}
+		if !w.accepts(p.footprint) || s.canPass(p.marker) {
 			continue
 		}
 		for _, id := range slices.Backward(p.patches[:len(p.patches)-int(p.streak)*bit(p.author == s.author)]) {

@@ -83,9 +83,13 @@ func (l *leaf) clone(owner generation) *leaf {
 	return &c
 }
 
-func (l *leaf) prefetch() {
+func (l *leaf) prefetchSegments() {
 	prefetch(l.dots)
 	prefetch(l.segments)
+}
+
+func (l *leaf) prefetch() {
+	l.prefetchSegments()
 	prefetch(l.data)
 	l.prefetchAnchors()
 }

@@ -129,8 +129,7 @@ func (s *lookup) listLeaves() {
 
 func (s *lookup) fetchLeaves() {
 	for i, l := range s.leaves {
-		prefetch(l.dots)
-		prefetch(l.segments)
+		l.prefetchSegments()
 		l.prefetchAnchors()
 		if i == 0 {
 			prefetch(l.data)

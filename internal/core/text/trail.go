@@ -25,6 +25,7 @@ func (m *merge) pass(c *cursor, count int) {
 	if m.hasTrail && len(m.trail) < longestTrail {
 		m.trail = append(m.trail, landmark{c.address, c.place, count})
 		m.placing.trail = m.trail
+		prefetchAt(&m.leafAt(c.address).data[c.offset]) // It will be quoted.
 	}
 }
 
