@@ -103,6 +103,7 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 - [Congestion control](links-congestion.md): Reno, after BBR spoiled the p99 and CUBIC the heals.
 - [Paced copies](paced-copies.md): a return takes only what the line has to spare, in order of need.
 - [Packet loss](links-loss.md): a lossy link is braided over many connections, each with one write in flight.
+- [The links stay on TCP](links-on-quic.md): a trial on QUIC, which lost on lossy lines; copies that take only spare room; and a narrow line that widens again.
 - [Starts with a large snapshot](large-starts.md): lanes dialled while it is encoded, and decoding beside the meeting.
   **Partly replaced:** snapshots that held the texts, by [chunks](chunks.md).
 - [Late returns](late-returns.md): lanes and trunks that outlived a slow spell, and restarts that each lengthened the next.
@@ -159,6 +160,7 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 - [Many edits in one request](batches.md): the same checks for each edit, no credits, and clients that pool only when edits crowd.
 - [Watching a range](range-watches.md): offsets that move, one index for each batch, and gzip made of shared pieces.
 - [One loop for each node](node-loop.md): less CPU on many documents, a longer wait on a very busy node, and why it has no tick.
+- [As few threads as the load needs](as-few-threads.md): cycles overlap, a shard belongs to no thread, and a worker joins only when one waits.
 - [The loop at Peak, steps in parallel, and Day's tail](node-loop-parallel.md): a pool that kept nothing, four cores for a loop that is behind (removed), and why reservations wait for a view change.
   **Partly replaced:** reservations that wait for a view change, by [ones that go through it](hot-day-and-pastes.md).
 - [Shards that sleep](sleeping-shards.md): an answer that brings no news needs no step. Idle is below 0.1's, and still misses its target.

@@ -74,11 +74,12 @@ func (s *Set) startMerge(d *Document) {
 	}
 	growth := growthBy(d.queue[:n])
 	bytes := s.bytesToMerge(growth)
-	if !s.node.jobs.Fits(bytes) {
+	if !s.takeForJob(bytes) {
 		s.forgetUnpacked()
 		return
 	}
 	if bytes > 0 && !s.node.grow(d, growth, s.now.Instant) {
+		s.countJob(-bytes)
 		if !d.imaging {
 			s.unload(d)
 		}
@@ -142,7 +143,7 @@ func (s *Set) lendBriskBatch(d *Document, n int) {
 	}
 }
 
-// lendBatch has the next n edits of the queue merged.
+// lendBatch has the next n edits of the queue merged. Its bytes have been taken from the share for jobs.
 func (s *Set) lendBatch(d *Document, n int, class job.Class, bytes int) {
 	l := d.loan
 	b := &batch{queued: slices.Clone(d.queue[l.edits:][:n]), group: briskEdits, stopped: s.stopped, bytes: bytes, follows: l.jobs > 0}
@@ -150,7 +151,6 @@ func (s *Set) lendBatch(d *Document, n int, class job.Class, bytes int) {
 		b.group = 1 // to find out whose edits are the slow ones
 	}
 	s.takeUnpacked(d, b.queued)
-	s.countJob(bytes)
 	l.batches, l.edits = append(l.batches, b), l.edits+n
 	l.desk.put(nil, b)
 	s.startLoanJob(d, class)
