@@ -43,6 +43,7 @@ func (s *Set) Inquire(d *Document, base mesh.Vector, patches []text.Patch, last 
 	if !isLent && !willBeMerged {
 		return nil
 	}
+	d.recent.use(base, s.now.Instant)
 	q := &Inquiry{Inquiry: text.Inquiry{Base: base, Quoted: quoted(patches)}, doc: d}
 	d.inquiries = append(d.inquiries, q)
 	s.activate(d)
