@@ -35,11 +35,16 @@ Jobs may run in any order, and the core has no goroutines. So the jobs of a loan
 
 ## Measured
 
-RESULTS
+`bench hot` on a quiet machine of 32 cores, on a new document, with the first three changes only. One run each.
+
+| offered | acknowledged a second | p99 above the floor, ms |
+| --- | --- | --- |
+| 20,000 | all | 38; 26 with `--batch 2ms` |
+| 50,000 | 44,900 to 46,200 | 1,400 to 2,700 |
 
 ## What limits it now
 
-LIMITS
+The hottest clause, whose edits must be merged in order.
 
 ## Wrong guesses
 
