@@ -23,7 +23,7 @@ func init() {
 		Use: "spend [DOC]", Short: "Add up the tokens spent, by day, document, agent and model", Args: cobra.MaximumNArgs(1),
 		Long: `Add up the tokens spent, by day, document, agent and model.
 MEASURED is what the gateway charged for model calls. DECLARED is the rest, for which there is only an agent's word.
-CSV also has the input, the cached tokens and the output apart.`,
+With --matter, or by matter or for, CSV also has the input, the cached tokens and the output apart.`,
 		Example: `  quillmesh spend --days 30 --by doc
   quillmesh spend merger --days 7 --csv > merger.csv`,
 	}

@@ -110,10 +110,14 @@ func (c *call) writeSpendCSV(query tokens.SpendQuery) error {
 	c.req.Streaming = true // Each further page has its own time.
 	return c.download("the spend", "text/csv; charset=utf-8", func(to io.Writer) error {
 		out := csv.NewWriter(to)
-		out.Write(spend.Columns)
+		columns, cells := spend.Columns, spend.Row.Cells
+		if query.By.Matter || query.By.For || query.Only.Matter != "" {
+			columns, cells = spend.BillColumns, spend.Row.BillCells
+		}
+		out.Write(columns)
 		for {
 			for _, row := range page.Rows {
-				out.Write(row.Cells())
+				out.Write(cells(row))
 			}
 			out.Flush()
 			if page.Next == "" || out.Error() != nil {

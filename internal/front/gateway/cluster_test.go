@@ -315,7 +315,7 @@ func testReports(f firm) {
 	for _, c := range [][2]string{
 		{run(f.Admin, "budget", "reports", "--limit", "900"), "limit 900 agent limit none"},
 		{run(reader, "budget", "reports"), fmt.Sprint("limit 900 agent limit none used ", called+7)},
-		{run(reader, "spend", "reports", "--csv"), fmt.Sprintf("Z,reports,a,m,%d,1,%[1]d,0", called)},
+		{run(reader, "spend", "reports", "--csv"), fmt.Sprintf("Z,reports,a,m,%d,1,%[1]d,0 ", called)},
 		{run(reader, "spend", "reports", "--by", "agent", "--days", "3"), fmt.Sprintf("- b - 7 1 0 7 total %d 2 %d 7", called+7, called)},
 		{run(reader, "spend"), "every document"},
 	} {

@@ -104,6 +104,10 @@ func TestTheLedgerHasTheProvidersOwnCounts(t *testing.T) {
 	if _, heard := billed["unheard"]; heard || min(all.CacheRead, all.CacheWrite) == 0 {
 		f.Fatalf("the provider's bill is %+v", billed)
 	}
+	line := fmt.Sprintf(",%d,%d,%d,%d,0,acme,dana\n", all.Input, all.CacheRead, all.CacheWrite, all.Output)
+	if file := f.do(0, f.Admin, "GET /v1/pool/spend?by=matter,for&format=csv&fresh=true", "").Body; !strings.Contains(file, line) {
+		f.Errorf("the CSV file lacks %s: %s", line, file)
+	}
 	for node := range f.Nodes {
 		rows := 0
 		for doc, charges := range f.ledger(node) {

@@ -61,16 +61,19 @@ func (s Split) plus(o Split) Split {
 }
 
 // Columns are the heading of a CSV file.
-var Columns = []string{
-	"day", "doc", "agent", "model", "tokens", "charges", "measured", "declared",
-	"input", "cache_read", "cache_write", "output", "unknown", "matter", "for",
-}
+var Columns = []string{"day", "doc", "agent", "model", "tokens", "charges", "measured", "declared"}
+
+// BillColumns are the heading of one that is about matters, or whom calls were for. Programs may count on the other's width.
+var BillColumns = append(slices.Clip(Columns), "input", "cache_read", "cache_write", "output", "unknown", "matter", "for")
 
 // formula finds the start of one in a cell, or after a character at which some spreadsheets split a cell.
 var formula = regexp.MustCompile(`(^|[;,\t\r\n])([ "]*[-=+@])`)
 
-// Cells are a row's line in a CSV file. A spreadsheet takes none of them for a formula, though agents choose the models' names.
-func (r Row) Cells() []string {
+// Cells are a row's line under Columns.
+func (r Row) Cells() []string { return r.BillCells()[:len(Columns)] }
+
+// BillCells are its line under BillColumns. A spreadsheet takes none of them for a formula, though agents choose some.
+func (r Row) BillCells() []string {
 	cells := []string{r.Day.Format(time.RFC3339Nano), r.Doc, r.Agent, r.Model}
 	for _, count := range []int64{r.Tokens, r.Charges, r.Measured, r.Declared, r.Input, r.CacheRead, r.CacheWrite, r.Output, r.Unknown} {
 		cells = append(cells, strconv.FormatInt(count, 10))

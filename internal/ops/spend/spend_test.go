@@ -89,7 +89,7 @@ func TestARowKeepsMeasuredTokensApartFromDeclaredOnes(t *testing.T) {
 	}
 	page, _ := Query{Days: []time.Time{time.Unix(0, 0).UTC()}, By: Grouping{Agent: true}, Limit: 10}.Page(ledger)
 	rows := page.Rows
-	if want := []string{"1970-01-01T00:00:00Z", "", "a", "", "521", "3", "520", "1", "0", "0", "0", "0", "520", "", ""}; len(rows) != 1 || !slices.Equal(rows[0].Cells(), want) {
+	if want := []string{"1970-01-01T00:00:00Z", "", "a", "", "521", "3", "520", "1"}; len(rows) != 1 || !slices.Equal(rows[0].Cells(), want) {
 		t.Errorf("the rows are %v, want %v", rows, want)
 	}
 }
