@@ -8,7 +8,11 @@ func TestDetailsAddUpAsADebtGoesOn(t *testing.T) {
 	if held.Counts = counts; got != held {
 		t.Errorf("%+v came back as %+v", held, got)
 	}
-	if size := len(Details{UnixMS: held.UnixMS}.Extension()); size > 7 {
+	plain := Details{UnixMS: held.UnixMS}.Extension()
+	if allocations := testing.AllocsPerRun(10, func() { DetailsIn(plain) }); allocations > 0 {
+		t.Errorf("reading a plain edit's details makes %v allocations", allocations)
+	}
+	if size := len(plain); size > 7 {
 		t.Errorf("a plain edit's details take %d bytes", size)
 	}
 }

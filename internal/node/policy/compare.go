@@ -25,13 +25,13 @@ var (
 
 // answer is a peer's last answer to a comparison.
 type answer struct {
-	asked     time.Duration // since the list was opened
-	standing  Standing
-	started   time.Time // its process, at the latest
-	origin    origin
-	lineage   *lineage // nil from an earlier build
-	isPartial bool     // see setting_pages.go
-	isHeld    bool     // it is of another lineage, so only what shuts out was taken
+	asked              time.Duration // since the list was opened
+	standing           Standing
+	started            time.Time // its process, at the latest
+	origin             origin
+	lineage            *lineage // nil from an earlier build
+	isPartial, hasPage bool     // see setting_pages.go
+	isHeld             bool     // it is of another lineage, so only what shuts out was taken
 }
 
 // Complete reports whether the list has every record that was confirmed before this node started.
@@ -200,11 +200,11 @@ func (l *List) hearDifference(from string, run uint64, a answer, theirs Stamp, r
 		return
 	}
 	if a.isPartial && !a.isHeld {
-		l.partialAnswers[from]++
+		l.notePartial(from, a)
 		signal(l.toCompare)
 		return
 	}
-	delete(l.partialAnswers, from)
+	delete(l.partsMoved, from)
 	l.gate.learn(from, theirs)
 	if a.asked > l.answers[from].asked {
 		l.answers[from] = a

@@ -125,7 +125,7 @@ type List struct {
 
 	unsavedSettings  map[uint64][]byte // by their checksums
 	settingsOutdated bool              // access lacks a change of which are void
-	partialAnswers   map[string]int    // how many in a row each peer has given
+	partsMoved       map[string]int    // for each peer whose last answer was partial
 	readingFor       map[string]bool   // those whose answer is being read from the disk
 
 	origin        origin
@@ -154,7 +154,7 @@ func newList(config Config) *List {
 		toSave: make(chan struct{}, 1), toCompare: make(chan struct{}, 1), changed: make(chan struct{}), histories: map[Subject]*history{},
 		unsaved: map[digest]record{}, undecided: map[digest]*pending{}, answers: map[string]answer{}, answered: map[string]time.Time{},
 		revokedBy: map[string]int{}, offers: map[*offer]digest{}, owed: map[digest]map[string]bool{}, answeredAtLength: map[string]time.Time{},
-		unsavedSettings: map[uint64][]byte{}, partialAnswers: map[string]int{}, readingFor: map[string]bool{},
+		unsavedSettings: map[uint64][]byte{}, partsMoved: map[string]int{}, readingFor: map[string]bool{},
 	}
 	l.revoked.Store(new(auth.RevocationSet))
 	l.restores.isConfirmed = map[string]bool{}

@@ -25,16 +25,7 @@ func (l *List) Hear(from string, message []byte) {
 			l.hearCompare(from, round{kind.Compare.Run, time.Duration(kind.Compare.Asked)}, theirs, settings, Stamp(kind.Compare.Covered))
 		}
 	case *pb.PolicyMessage_Difference_:
-		d := kind.Difference
-		settings, unpackErr := unpackSettings(d.Settings)
-		records, err := l.readAll(append(d.Records, settings...))
-		if err == nil && unpackErr == nil {
-			a := answer{
-				asked: time.Duration(d.Asked), started: time.Now().Add(-time.Duration(d.Running)),
-				standing: decodeStanding(d.Standing), origin: origin(d.Origin), lineage: decodeLineage(d.Lineage), isPartial: d.Partial,
-			}
-			l.hearDifference(from, d.Run, a, Stamp(d.Stamp), records)
-		}
+		l.readDifference(from, kind.Difference)
 	case *pb.PolicyMessage_News_:
 		records, err := l.readAll(kind.News.Records)
 		if err == nil {
@@ -55,6 +46,23 @@ func (l *List) Hear(from string, message []byte) {
 		if err == nil {
 			l.hearSaved(from, saved, receipt{kind.Saved.Seen, decodeStanding(kind.Saved.Standing), decodeStanding(kind.Saved.Clear), kind.Saved.VouchedFor, Stamp(kind.Saved.Stamp)})
 		}
+	}
+}
+
+func (l *List) readDifference(from string, d *pb.PolicyMessage_Difference) {
+	a := answer{
+		asked: time.Duration(d.Asked), started: time.Now().Add(-time.Duration(d.Running)), isPartial: d.Partial, hasPage: len(d.Settings) > 0,
+		standing: decodeStanding(d.Standing), origin: origin(d.Origin), lineage: decodeLineage(d.Lineage),
+	}
+	settings, err := unpackSettings(d.Settings)
+	if err == nil && a.isPartial {
+		settings, err = nil, l.takePage(a, settings)
+	}
+	if err != nil {
+		return
+	}
+	if records, err := l.readAll(append(d.Records, settings...)); err == nil {
+		l.hearDifference(from, d.Run, a, Stamp(d.Stamp), records)
 	}
 }
 
@@ -140,6 +148,9 @@ func (l *List) read(encoded []byte) (record, error) {
 }
 
 func (l *List) find(encoded []byte) (record, bool) {
+	if isSetting(encoded) {
+		return record{}, false // The list does not keep it.
+	}
 	d := sha256.Sum256(encoded)
 	l.mu.Lock()
 	defer l.mu.Unlock()

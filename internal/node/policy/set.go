@@ -69,7 +69,7 @@ func encodeRecord(c content) (record, error) {
 
 func decodeRecord(encoded []byte) (record, error) {
 	r := record{encoded: slices.Clone(encoded), digest: sha256.Sum256(encoded)}
-	if len(encoded) > 0 && encoded[0] == settingPrefix {
+	if isSetting(encoded) {
 		return decodeSetting(r)
 	}
 	var c content

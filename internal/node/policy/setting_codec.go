@@ -18,6 +18,8 @@ import (
 // settingPrefix begins the bytes of a setting, and of no JSON.
 const settingPrefix = 1
 
+func isSetting(encoded []byte) bool { return len(encoded) > 0 && encoded[0] == settingPrefix }
+
 // encodeValue gives all of a setting that its request chose.
 func encodeValue(s access.Setting) wire.Writer {
 	var w, value wire.Writer

@@ -32,17 +32,41 @@ type settingsQuery struct {
 }
 
 // settingsQueryFor gives the buckets only when they are likely to be needed, since they take 16 kB.
-// A peer's part moves on with each of its partial answers, in case another peer gives none. The caller holds the lock.
+// The caller holds the lock.
 func (l *List) settingsQueryFor(peer string, place, peers int) settingsQuery {
 	if l.wanted != nil {
 		return settingsQuery{whole: true}
 	}
-	partial := l.partialAnswers[peer]
-	q := settingsQuery{sum: l.records.settings.sum, part: uint32((place + partial) % peers), parts: uint32(peers)}
-	if q.sum != 0 && (partial > 0 || !l.Complete()) {
+	moved, wasPartial := l.partsMoved[peer]
+	q := settingsQuery{sum: l.records.settings.sum, part: uint32((place + moved) % peers), parts: uint32(peers)}
+	if q.sum != 0 && (wasPartial || !l.Complete()) {
 		q.buckets = l.records.settings.summary()
 	}
 	return q
+}
+
+// notePartial gives a peer the next part once it has nothing more of its own, in case another peer sends none.
+func (l *List) notePartial(peer string, a answer) {
+	moved := l.partsMoved[peer]
+	if !a.hasPage {
+		moved++
+	}
+	l.partsMoved[peer] = moved
+}
+
+// takePage reads a few settings at a time, since they take five times their bytes until the list has them.
+func (l *List) takePage(a answer, page [][]byte) error {
+	const atOnce = 2000
+	for some := range slices.Chunk(page, atOnce) {
+		records, err := l.readAll(some)
+		if err != nil {
+			return err
+		}
+		l.mu.Lock()
+		l.takeFrom(a, records)
+		l.mu.Unlock()
+	}
+	return nil
 }
 
 // differingFrom gives the checksums for one page, in order.
