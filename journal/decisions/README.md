@@ -33,6 +33,7 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 - [Faster and smaller](text-speed.md): the second engine, and the targets that it still misses.
 - [Giving memory back](flat-memory.md): what a burst left behind, and checkpoints that nobody feels.
 - [Old versions stay encoded](text-archive.md): a short document with a long history keeps a snapshot and a log, and decodes them when an old version is needed.
+- [Old versions stay on the disk](shelved-versions.md): when memory is short they lie in chunks of the image, and the contract's window is kept.
 - [Lighter scenes and quicker images](lighter-images.md): a seventh off Peak's heap, and a fifth off the engine's time.
 
 ## Reviewing, history and Word
@@ -154,6 +155,7 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 
 - [A load that can be believed](bench-load.md): open loop, with a record of every edit.
 - [Work that grew with the documents](grows-with-changes.md): checkpoints, erasures and the sweep now grow with the changes.
+- [Placing shards by their work](placing-by-work.md): why the first node filled first, a band of a tenth, and a handicap for slow machines.
 - [Send while syncing](speed-parallel-send.md): the two disks work in parallel.
 - [The beat](speed-beat.md): what no acknowledgement waits for is gathered for a few ms.
 - [Showing an edit after one trip](one-trip.md): rival copies of an ID are ordered by stamps; a shorter beat and pause.

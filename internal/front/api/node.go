@@ -16,6 +16,7 @@ type Node interface {
 	Name() string
 	Ready() bool
 	CaughtUp() bool
+	Starved() bool
 	Period() time.Duration
 	Format() wire.Format
 	Status(ctx context.Context) node.Status
