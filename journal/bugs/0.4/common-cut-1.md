@@ -23,6 +23,8 @@ The tests are in `stories/raced_cuts_test.go`, and fail without the fix. The tes
 
 ## What is left
 
+[An independent check](joined-cut-1.md) later closed the second and the last of these.
+
 - A cut of nothing but spaces is not listed.
 - A kept passage is sought whole. So it must be whole words, and is kept without any punctuation at its ends, which a Backspace in the same request may have taken. If that request deleted whole words beside the cut, the paste still does not match: that is `joined-cut-1`. Listing every raced deletion at once would close it, at the price of an item for each.
 - Each check of a long run of Backspaces may list a line with no ID again, under its newer words. A race lasts about a round trip, and so does the wait for a check.

@@ -1,7 +1,6 @@
 package race
 
 import (
-	"slices"
 	"sort"
 	"strings"
 	"sync"
@@ -12,9 +11,9 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/text"
 )
 
-// cuts lists the formatted words and styled lines that some patches deleted, since a later edit may paste them from a
-// clipboard that lacks the formatting. A passage whose paste can be told by its words is listed only then. Any other is
-// listed at once, by its line.
+// cuts lists the formatted words and styled lines that some patches deleted, since a later edit may paste any of them from
+// a clipboard that lacks the formatting. The item of a passage whose paste can be told by its words follows them. Any
+// other stands on its line.
 type cuts struct {
 	comparison
 	both *sheet.Sheet
@@ -37,30 +36,24 @@ func newCuts(c comparison, f *text.Frozen, rewriting text.Edits, both *sheet.She
 	}
 }
 
-func (c *cuts) note(stretches []sheet.Span, marks []sheet.FirstMark, written *written) {
-	stretches = slices.Clone(stretches)
-	for _, m := range marks {
-		stretches = append(stretches, sheet.Span{From: m.At, To: m.At + 1})
-	}
+func (c *cuts) note(dropped []cut) {
 	noted := map[[2]int]bool{}
-	for _, stretch := range stretches {
-		for _, p := range deleting(c.patches, stretch.From, stretch.To) {
-			if p.Insert != "" && strings.TrimSpace(written.with(stretch.Look)) != "" {
-				continue // The formatting has gone to the new words.
-			}
-			for line := range c.base.Paragraphs(max(p.At, stretch.From), min(p.At+p.Delete, stretch.To)-1) {
-				if place := [2]int{p.At, line.From}; !noted[place] {
-					noted[place] = true
-					c.noteLine(line, p)
-				}
-			}
+	for _, cut := range dropped {
+		if place := [2]int{cut.patch.At, cut.line.From}; !noted[place] {
+			noted[place] = true
+			c.noteLine(cut.line, cut.patch)
 		}
 	}
 }
 
 func (c *cuts) noteLine(line sheet.Paragraph, p text.Patch) {
 	passage, isTelling := read.CutPassage(c.base, line, p)
-	if passage == "" || read.IsLineListed(c.lost, c.both, c.base, line) {
+	isListed, isListedOnceBack := read.IsLineListed(c.lost, c.both, c.base, line)
+	if passage == "" || isListed {
+		return
+	}
+	if isListedOnceBack { // Its words may come back without it.
+		read.NoteLost(c.lost, c.base, line.From, passage)
 		return
 	}
 	if isTelling && c.isOneEdit && c.sought < read.MostSought {

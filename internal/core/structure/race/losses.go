@@ -27,18 +27,18 @@ func noteLosses(lost map[string]string, f *text.Frozen, rewriting, formatting te
 	}
 	base := sheet.AsOf(f, rewriting.From, formatting.From)
 	informed := sheet.NewPlan(changed.Over(base), vocab.NoEdit, 0)
+	whole := patches
 	if len(patches) > 1 && rewriting.From == formatting.To {
-		rewrite.Apply(informed, rejoined(base, patches, f.Diff(formatting.From, formatting.To)))
-	} else {
-		rewrite.Apply(informed, patches)
+		whole = rejoined(base, patches, f.Diff(formatting.From, formatting.To))
 	}
+	rewrite.Apply(informed, whole)
 	c := comparison{base, sheet.AsOf(f, rewriting.To, rewriting.To.Join(formatting.To)), informed.Sheet, patches, lost}
 	marks := slices.DeleteFunc(slices.Clone(changed.Marks()), func(m sheet.FirstMark) bool {
 		return !m.IsStyled || read.IsListed(both, read.FormattingPrefix+string(m.Stored.ID()))
 	})
 	written := c.readWritten()
 	read.NoteMissed(lost, base, c.checkWords(changed.Stretches(), written), c.checkLines(marks), patches)
-	newCuts(c, f, rewriting, both).note(changed.Stretches(), marks, written)
+	newCuts(c, f, rewriting, both).note(c.dropped(changed.Stretches(), marks, whole, written))
 }
 
 // rejoined makes one again of the patches that only some earlier ones, which led to their base, have parted.

@@ -12,14 +12,15 @@ import (
 )
 
 // Words that were cut while somebody formatted them may be pasted at any time, from a clipboard that lacks that.
-// So a register keeps the passage, which is listed whenever it is in the text again.
+// So a register keeps the passage. Its item stands on those words if they are in the text again, and is loose otherwise,
+// since only a part of them may have been pasted.
 
 const (
 	cutWording     = "cut" // of such a register's extent
 	longestPassage = 200
 )
 
-// MostSought bounds the passages that are looked for, each in the whole text. Any more are listed at once.
+// MostSought bounds the passages that are looked for, each in the whole text. Any more are listed by their lines.
 const MostSought = 500
 
 // CutPassage gives what a patch deletes of a line, and whether that is enough to know it by when it is pasted.
@@ -40,9 +41,10 @@ func NoteCut(values map[string]string, passage string) {
 	values[key] = raced + cut + extent{wording: cutWording}.String() + "\n" + passage
 }
 
-// IsLineListed reports whether some new registers or a sheet list a line of an earlier one, or will once that line is back.
-func IsLineListed(values map[string]string, s, base *sheet.Sheet, line sheet.Paragraph) bool {
-	return values[looksKey(base, line)] != "" || IsListed(s, looksKey(base, line))
+// IsLineListed reports whether some new registers or a sheet list a line of an earlier one, and else whether that will once the line is back.
+func IsLineListed(values map[string]string, s, base *sheet.Sheet, line sheet.Paragraph) (now, onceBack bool) {
+	key := looksKey(base, line)
+	return values[key] != "" || IsListed(s, key), hasRaced(s, key)
 }
 
 // pastedToCheck is given such registers, by their keys.
@@ -54,12 +56,13 @@ func (d *Document) pastedToCheck(cuts map[string]string) (items []Item) {
 	for i, key := range slices.Sorted(maps.Keys(cuts)) {
 		passage := cuts[key][strings.LastIndex(cuts[key], "\n")+1:]
 		it := Item{ID: key, Kind: Formatting, State: sheet.Loose.String(), Text: passage, Reason: Unseen}
-		if i >= MostSought {
-			items = append(items, it)
-		} else if before, _, found := strings.Cut(whole, passage); found {
-			from := utf8.RuneCountInString(before)
-			items = append(items, d.itemOn(from, from+utf8.RuneCountInString(passage), it))
+		if i < MostSought {
+			if before, _, found := strings.Cut(whole, passage); found {
+				from := utf8.RuneCountInString(before)
+				it = d.itemOn(from, from+utf8.RuneCountInString(passage), it)
+			}
 		}
+		items = append(items, it)
 	}
 	return items
 }

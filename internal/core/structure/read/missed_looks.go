@@ -49,13 +49,19 @@ func NoteLost(values map[string]string, base *sheet.Sheet, at int, words string)
 	(&rewriting{base: base, values: values}).note(base.ParagraphAt(at), words)
 }
 
-// IsListed reports whether the register with a key has an item on the list.
-func IsListed(s *sheet.Sheet, key string) bool { return racedMove(s.RivalValues(key)) != "" }
+// hasRaced reports whether the register with a key has an item on the list, or will once its line is back.
+func hasRaced(s *sheet.Sheet, key string) bool { return racedMove(s.RivalValues(key)) != "" }
+
+// IsListed reports whether it has one whatever becomes of its line.
+func IsListed(s *sheet.Sheet, key string) bool {
+	move := racedMove(s.RivalValues(key))
+	return move != "" && (move[:1] == moved || extentIn(move).wording == cutWording)
+}
 
 // ForgetRaces is for a plan that restores an earlier sheet, which lacks no formatting that was lost since.
 func ForgetRaces(p *sheet.Plan, then *sheet.Sheet) {
 	for key, values := range p.Base().AllRivalValues(FormattingPrefix) {
-		if racedMove(values) != "" && !IsListed(then, key) {
+		if racedMove(values) != "" && !hasRaced(then, key) {
 			p.SetValue(key, "")
 		}
 	}

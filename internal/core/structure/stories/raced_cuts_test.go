@@ -149,3 +149,37 @@ func TestEveryLineOfALongCutIsFollowed(t *testing.T) {
 		}
 	}
 }
+
+// One request cuts some words and deletes others beside them, up to their whole line. Only the cut ones are pasted.
+func TestACutIsListedThoughItsRequestDeletesWordsBesideIt(t *testing.T) {
+	const words, cut = "Notice is given by registered post or courier\nRent is due\n", "registered post"
+	for seed := range uint64(40) {
+		r := startWith(seed, words, seed%2 == 0)
+		base, from := r.Docs[0].Version(), strings.Index(words, cut)
+		to := from + len(cut)
+		start, end := anyOf(r.Rand, 0, from-len("by "), from), anyOf(r.Rand, to+len(" or"), strings.Index(words, "Rent"))
+		clipboard := operation.SliceOf(stored.At(r.Docs[1].Freeze(), base).ForSlices(), "", from, to)
+		r.embolden(0, base, from, to)
+		r.operate(1, base, operation.Request{Patches: []operation.Patch{{At: start, Delete: end - start, Cut: true}}})
+		r.listAll(r.anySite())
+		r.operate(1, r.Docs[1].Version(), operation.Request{Patches: []operation.Patch{{At: r.Sheet(1).Len(), Slice: &clipboard}}})
+		if r.Sync(); len(r.listed(0)) != 1 {
+			t.Errorf("seed %d: after %q was deleted the items are %+v", seed, words[start:end], r.listed(0))
+		}
+	}
+}
+
+// New words look like the first that they replace, and the stretch's other words keep their formatting.
+func TestFormattingThatARewriteCarriesOnlyInPartIsListed(t *testing.T) {
+	const words = "Pay within thirty days of notice\n"
+	for insert, items := range map[string]int{"Pay after forty days of notice": 1, "Pay days of notice": 1, "Pay within forty days of notice": 0} {
+		r := startWith(1, words, false)
+		base := r.Docs[0].Version()
+		r.embolden(0, base, strings.Index(words, "thirty"), strings.Index(words, " of"))
+		r.Sync()
+		r.plain(1, base, text.Patch{Delete: len(words) - 1, Insert: insert})
+		if r.listAll(2); len(r.listed(0)) != items {
+			t.Errorf("after %q the items are %+v", insert, r.listed(0))
+		}
+	}
+}

@@ -261,8 +261,8 @@ func TestFormattingThatRacedWithACutIsListedOnceItsWordsArePasted(t *testing.T) 
 		r.operate(0, base, operation.Request{Operations: []op{format}})
 		r.operate(1, base, operation.Request{Patches: []operation.Patch{{At: from, Delete: to - from, Cut: true}}})
 		r.Sync()
-		if r.list(r.anySite()); len(r.listed(0)) > 0 {
-			t.Errorf("seed %d: words that are gone are listed: %+v", seed, r.listed(0))
+		if r.list(r.anySite()); len(r.listed(0)) != 1 || r.listed(0)[0].State != sheet.Loose.String() {
+			t.Errorf("seed %d: words that are gone should be one loose item: %+v", seed, r.listed(0))
 		}
 		clipboard := operation.SliceOf(stored.At(r.Docs[1].Freeze(), base).ForSlices(), "", from, to)
 		r.operate(1, r.Docs[1].Version(), operation.Request{Patches: []operation.Patch{{At: r.Sheet(1).Len(), Slice: &clipboard}}})
