@@ -17,6 +17,8 @@ export class Composition {
   /** The words as the input method last gave them, and those of held compositions just before. */
   private words?: string;
   private earlier = "";
+  /** The page has lost its place in the text, so no range that the browser names can be believed. */
+  private isAstray = false;
 
   /** One that began by deleting a selection converts nothing: whatever is left there was spared. */
   constructor(
@@ -37,9 +39,34 @@ export class Composition {
 
   /** Takes the words that are about to be written, and any range that the person has seen, which the browser says they replace. */
   announce(words: string, target?: Range): void {
-    if (this.mayConvert && target && touches(target, this.span)) this.own = [target];
+    if (this.mayConvert && target) this.convert(target);
     this.mayConvert = false;
     this.words = words;
+  }
+
+  /** While it is held, the page has the earlier words in the place of its own letters. A phone may take those up again. */
+  private convert(target: Range): void {
+    const { from, to } = this.span;
+    if (!this.isHeld && touches(target, this.span)) this.own = [target];
+    if (!this.isHeld || target.to !== from + this.earlier.length) return;
+    this.earlier = this.earlier.slice(0, Math.max(0, target.from - from));
+    this.own = [{ from: Math.min(from, target.from), to }];
+  }
+
+  /** Takes a correction of the end of its finished words while those are only in the page, and reports whether it was one. */
+  amend(words: string, target: Range): boolean {
+    const end = this.span.from + this.earlier.length + (this.words ?? "").length;
+    if (!this.isHeld || this.isOpen || this.isAstray || target.from === target.to || target.to !== end) return false;
+    this.resume();
+    this.announce(words, target);
+    this.close();
+    return true;
+  }
+
+  /** For when the text has changed and the page has not. */
+  hold(): void {
+    this.isHeld = this.isAstray = true;
+    this.mayConvert = false;
   }
 
   close(words?: string): void {
@@ -50,8 +77,9 @@ export class Composition {
   /** The browser starts again: with the same words if it had broken off, and otherwise with more. */
   resume(): void {
     if (!this.isOpen) [this.earlier, this.words] = [this.earlier + (this.words ?? ""), undefined];
+    this.isAstray ||= this.isOpen;
+    this.mayConvert = !this.isAstray;
     this.isHeld = this.isOpen = true;
-    this.mayConvert = false;
   }
 
   /** Reports whether a change that was read from the page may be made. If so it must be, and is not for `follow`. */
@@ -73,6 +101,7 @@ export class Composition {
     this.own = left.filter(({ from, to }) => from < to);
     if (this.own.length === 0) this.own = [{ from: start, to: start }];
     this.mayConvert = false;
+    this.isAstray = true;
   }
 
   /** The sorted changes that put the finished words in the place of its own letters. */

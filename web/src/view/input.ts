@@ -23,9 +23,11 @@ interface Input {
   readonly selectedWithEnd: Range[];
   readonly intercept?: unknown;
   pastesPlainly: boolean;
+  amends(target: Range, words: string): boolean;
   announce(target: Range, composed?: string): void;
   asDrawn?(range: Range): string | undefined;
   chosenRanges(): Range[][];
+  correct(range: Range, insert: string): void;
   erase(side: Side, unit: Unit): void;
   finishComposition(words?: string): "taken" | "drawn" | undefined;
   focus(): void;
@@ -82,6 +84,7 @@ function beforeInput(view: Input, drawn: EditorView, event: InputEvent): void {
   const type = event.inputType;
   const data = event.data ?? event.dataTransfer?.getData("text/plain") ?? "";
   const composes = type.includes("Composition");
+  if (!composes && view.amends(target(view, drawn, event)[0], data)) return;
   if (composes || !event.cancelable) return view.announce(target(view, drawn, event)[0], composes ? data : undefined);
   const finished = view.finishComposition(type === "insertText" ? data : undefined);
   if (finished === "taken") return event.preventDefault();
@@ -94,6 +97,7 @@ function beforeInput(view: Input, drawn: EditorView, event: InputEvent): void {
   else if (type === "insertParagraph" || type === "insertLineBreak") breakLine(view);
   else if (type === "deleteContentBackward" && ranges[0].from === ranges[0].to) view.erase(-1, "character");
   else if (type.startsWith("delete")) view.replace(ranges, "", "delete");
+  else if (type === "insertReplacementText" && ranges.length === 1) view.correct(ranges[0], data);
   else if (type.startsWith("insert") && data !== "") view.replace(ranges, data, "type");
 }
 

@@ -104,7 +104,7 @@ export class TextView {
         ...inputHandlers(this),
         keydown: (view, event) => this.keyDown(view, event),
         mousedown: (_, event) => {
-          if (this.composition) this.closeComposition();
+          this.leaveComposition();
           this.drag.press(event.shiftKey ? this.selected.anchor : undefined);
           this.clicks = event.detail;
           this.pointInto(event.shiftKey ? this.refusal : overlayAt(event));
@@ -117,6 +117,7 @@ export class TextView {
           this.standBefore(isBeforeOverlay(view, event));
           if (this.draggedOver && this.selected.anchor === this.selected.head) this.pointInto(this.draggedOver);
         },
+        blur: () => this.leaveComposition(),
         compositionstart: () => this.startComposition(),
         compositionend: (_, event) => this.closeComposition(event.data),
       },
@@ -235,6 +236,13 @@ export class TextView {
     return this.make(this.keyboard.replace(ranges, [insert].flat(), this.pressed), kind, intent);
   }
 
+  /** Replaces a word, as a check of spelling does. A cursor beyond it stays where the person is typing. */
+  correct(range: Range, insert: string): void {
+    const [{ from, to }, { length }] = [this.selection, this.text];
+    this.replace([range], insert, "type");
+    if (from === to && range.to < from) this.select(from + this.text.length - length);
+  }
+
   /** Backspace (-1) or Delete (1). */
   erase(side: Side, unit: Unit): void {
     const { from, to } = this.selection;
@@ -306,8 +314,8 @@ export class TextView {
   startOver(text: string): void {
     const cursor = snap(text, Math.min(this.selected.head, text.length));
     // The cursor is no longer by the words that the person put it by, so their next key must not land there.
-    this.canvas.view.dom.blur();
     this.composition = undefined;
+    this.canvas.view.dom.blur();
     this.apply([{ from: 0, to: this.text.length, insert: text }], false);
     this.history = new History(this.text);
     this.otherSteps.startOver();
@@ -334,9 +342,14 @@ export class TextView {
     return !!this.expected;
   }
 
+  /** Reports whether an input corrects words that a composition has left only in the page. The browser then makes it there. */
+  amends(target: Range, words: string): boolean {
+    return !!this.composition && !this.hasUnseen(target) && this.composition.amend(words, target);
+  }
+
   /** Is told of input that the browser will make whatever we say. It then comes back as a transaction. */
   announce(target: Range, composed?: string): void {
-    const seen = this.composition?.isHeld || this.hasUnseen(target) ? undefined : target;
+    const seen = this.hasUnseen(target) ? undefined : target;
     if (composed !== undefined && this.composition) return this.composition.announce(composed, seen);
     this.announced = this.finishComposition() ? undefined : seen;
   }
@@ -460,7 +473,8 @@ export class TextView {
     const read = expected ?? changeInParagraph(tr, composition?.span ?? announced ?? this.selection);
     const change = read && wholePoints(this.text, read);
     if (composition && !(change && this.isDirect && composition.admit(change))) {
-      composition.isHeld = true;
+      if (this.isDirect) composition.hold();
+      else composition.isHeld = true;
       view.updateState(state);
       if (!composition.isOpen) this.closeComposition();
       return;
@@ -483,7 +497,7 @@ export class TextView {
   private takeReplacement({ from, to, insert }: Change, state: EditorState, announced?: Range): void {
     const isChosen = from === to || [announced ?? [], this.selectedRanges].flat().some((range) => range.from <= from && to <= range.to);
     this.draw(state);
-    if (isChosen) this.replace([{ from, to }], insert, "type");
+    if (isChosen) this.correct({ from, to }, insert);
     else tell("The browser tried to change words that were not selected. They were kept.");
   }
 
@@ -522,12 +536,20 @@ export class TextView {
     if (at !== this.selected.head) this.select(at);
     this.composition = new Composition(this.selected.head, wasCursor);
     // If ProseMirror is composing already, none of that has been drawn.
-    this.composition.isHeld = this.composing;
+    if (this.composing) this.composition.hold();
   }
 
   private closeComposition(words?: string): void {
     this.composition?.close(words);
     setTimeout(() => this.endComposition(), afterCompositionMs);
+  }
+
+  /** The person goes elsewhere. The words are put in first, or that would take the cursor back, or be refused there. */
+  private leaveComposition(): void {
+    if (!this.composition) return;
+    // The browser says nothing of one that it has lost, and ProseMirror would wait for ever.
+    if (this.canvas.view.composing) this.canvas.view.dom.dispatchEvent(new Event("compositionend"));
+    this.endComposition();
   }
 
   /** Draws what had to wait, and puts in any words that were held back. */
@@ -540,7 +562,10 @@ export class TextView {
       const least = changeAt(this.text.slice(from, to), insert, { from: 0, to: to - from });
       return { ...least, from: from + least.from, to: from + least.to };
     });
-    if (changes.length > 0 && !this.refuses()) this.type(changes, "type");
+    if (changes.length === 0 || this.refuses()) return;
+    const isMade = this.type(changes, "type");
+    // The next key follows the words, and not just the letters of them that changed.
+    if (changes[0].to < held[0].to) this.select(held[0].to + (isMade ? growth(changes[0]) : 0));
   }
 
   private record(changes: Change[], kind?: Kind, { continues, cut }: Intent = {}): Move {
@@ -582,7 +607,7 @@ export class TextView {
       this.composition?.follow(change);
     }
     // These changes cannot be drawn yet, so a position in the page is no longer one in the text.
-    if (this.composition && this.canvas.view.composing) this.composition.isHeld = true;
+    if (this.canvas.view.composing) this.composition?.hold();
     this.selected = moveSelection(this.selected, changes);
     this.window.follow(changes);
     this.drag.follow(changes);
