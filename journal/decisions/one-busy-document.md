@@ -44,7 +44,24 @@ Jobs may run in any order, and the core has no goroutines. So the jobs of a loan
 
 ## What limits it now
 
-The hottest clause, whose edits must be merged in order.
+At 48,000 edits/s, before the trail, the text's jobs took this long for each edit, by the clock:
+
+| step | µs | cores |
+| --- | --- | --- |
+| find the blocks | 1.2 | 8 |
+| deal the edits out | 0.6 | 1 |
+| the partitions | 11.1, of which the heaviest took 8.7 | 8 |
+| complete them, and split blocks | 2.5 | 1 |
+| edits that fit no batch | 1.0 | 1 |
+| inquiries | 3.0 | up to 5 |
+
+The replica's goroutine took 12 to 15 µs beside that: half to admit, and the rest to log and apply. So it would be full at 65,000 to 80,000 edits/s, whatever the text costs.
+
+**The roofline.** With the trail, the hottest clause takes about 6 µs for each edit of the document, and the serial steps 3 more. That allows 110,000 edits/s if all else were hidden, on any number of cores. 80,000 needs both the jobs and the replica under 12.5 µs.
+
+**Placing each edit once** is the way past. The site that admits an edit would resolve its old base, and log where it lies among all the characters ever inserted. A prototype applied such edits in 2 µs each, on one core, and admitted them in 7, which only reads and so shares cores as inquiries do.
+That would remove the partitions, the footprints and the index's second look at the text: about 45 µs of CPU an edit in the merge, and 25 in the index. It would not move the replica's limit, so the ceiling would rise only to about 80,000 until that falls too.
+It costs a new format for entries and images, a conversion at a barrier, and a new rule for conflicts, with its model. Pins, looks, wordings and the check of raced formatting all read old versions, and none of them was in the prototype. We did not begin it.
 
 ## Wrong guesses
 
