@@ -35,12 +35,25 @@ Jobs may run in any order, and the core has no goroutines. So the jobs of a loan
 
 ## Measured
 
-`bench hot` on a quiet machine of 32 cores, on a new document, with the first three changes only. One run each.
+`bench hot` on a quiet machine of 32 cores, on a new document, for 10 to 24 s. **Each figure is one run,** and every run in the table passed its checks. The host starved those marked ¹.
 
-| offered | acknowledged a second | p99 above the floor, ms |
-| --- | --- | --- |
-| 20,000 | all | 38; 26 with `--batch 2ms` |
-| 50,000 | 44,900 to 46,200 | 1,400 to 2,700 |
+| offered | c50ab937 | the first three changes | all five |
+| --- | --- | --- | --- |
+| 10,000: p50; p99 above the floor, ms | 8.3; 16.7 | | 7.6; 16.3 |
+| 20,000: the same | 27; 362 | 11; 38, and 12; 26 with `--batch 2ms` | 13; 71¹ |
+| 50,000: acknowledged a second | about 25,000, measured earlier on 624dc21e | 44,900 | 46,800 |
+| 50,000 with `--batch 2ms`: the same | | 44,900; 46,200 | 47,000¹ |
+| 62,000 with `--batch 2ms`: the same | | | 55,700 |
+
+From 50,000 up the p99 was 1.3 to 2.7 s. **The targets are missed:** 80,000 edits/s, and a p99 of 15 ms at 20,000 and 25 at 50,000. A node took 4.2 cores at 20,000, against 3.4.
+With the first three changes, offers of 65,000 and 80,000 with retries collapsed to under 14,000 acknowledged a second, and were stopped unchecked. That was not tried again, nor on c50ab937.
+On six crowded cores, `bench overload` at 30,000 took 16,600 and 19,100 a second, against 15,800 and 14,500. Its p99 was 2.8 and 3.1 s, against 2.7 and 2.2.
+
+Merging batches of 8 in parallel, and not only those of 32, gave 11; 36 at 20,000, and the text was in use 43% of the time against 53%. Its partner run was starved, so that is not shown, and we left it.
+
+**The index** took 14,000 to 18,000 edits/s on half a core. With lanes it took 22,000, in one starved run at 50,000. So it still falls behind at that rate, and then needs a replay. Why the lanes gave so little was not traced.
+
+No run lasted long enough to purge.
 
 ## What limits it now
 
@@ -54,6 +67,10 @@ At 48,000 edits/s, before the trail, the text's jobs took this long for each edi
 | complete them, and split blocks | 2.5 | 1 |
 | edits that fit no batch | 1.0 | 1 |
 | inquiries | 3.0 | up to 5 |
+
+With all five changes the sum was 14 µs at best, and 18 to 20 in the other two runs. The heaviest partition took 6 to 7.6.
+
+**The collector makes the tail.** Most batches of over 20 ms ended just as a collection did. At 50,000 edits/s one ran every 0.6 s. In a node's first 15 s, `heap.startHeap` made that every 0.1 to 0.2 s, with up to a whole core marking, so these short runs understate the ceiling. More room, or fewer bytes allocated, is the next thing to try.
 
 The replica's goroutine took 12 to 15 µs beside that: half to admit, and the rest to log and apply. So it would be full at 65,000 to 80,000 edits/s, whatever the text costs.
 
