@@ -4,37 +4,92 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"sync"
 	"time"
+
+	"quillmesh.dev/quillmesh/client/lookout"
 )
 
-// A body is an answer that may take as long as it likes, but is given up when the node falls silent.
+// A body is an answer that may take as long as it likes, but is given up when the node falls silent:
+// at once if another node is quicker to say that it is ready, and in any case after the client's patience.
 type body struct {
-	ctx      context.Context
-	cancel   context.CancelCauseFunc
-	patience time.Duration
-	timer    *time.Timer
-	stream   io.ReadCloser
-	stale    bool // as the answer's header says
-	etag     ETag
-	endMark  string // the last line of a whole answer, if the header gives one
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
+	client  *Client
+	node    string
+	overdue time.Duration // between two parts of the answer
+	stream  io.ReadCloser
+	stale   bool // as the answer's header says
+	etag    ETag
+	endMark string // the last line of a whole answer, if the header gives one
+
+	mu       sync.Mutex
+	doubt    *time.Timer
+	deadline *time.Timer
+	wait     int // counts the beginnings and ends of waits
 }
 
 // newBody starts the wait for an answer, which cannot begin while the request is still being sent.
-func newBody(ctx context.Context, sending, patience time.Duration) *body {
-	b := &body{patience: patience}
+func (c *Client) newBody(ctx context.Context, node string, sending time.Duration) *body {
+	b := &body{client: c, node: node, overdue: lookout.Overdue}
 	b.ctx, b.cancel = context.WithCancelCause(ctx)
-	b.timer = time.AfterFunc(sending+patience, func() { b.cancel(fmt.Errorf("no answer for %v", patience)) })
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.deadline = time.AfterFunc(sending+c.patience, func() { b.cancel(fmt.Errorf("no answer for %v", c.patience)) })
+	b.doubt = time.AfterFunc(b.overdue, b.judge)
+	b.wait = 1
 	return b
 }
 
+// judge is run while a wait is overdue.
+func (b *body) judge() {
+	b.mu.Lock()
+	wait := b.wait
+	b.mu.Unlock()
+	if hasEnded := wait%2 == 0; hasEnded {
+		return
+	}
+	verdict := b.client.lookout.Judge(b.node)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	switch {
+	case b.wait != wait:
+	case verdict.Winner == "":
+		b.doubt.Reset(lookout.Overdue)
+	default:
+		why := fmt.Errorf("%s is silent or not ready, and %s is ready", b.node, verdict.Winner)
+		for _, loser := range verdict.Losers {
+			b.client.report(loser, why)
+		}
+		b.client.report(verdict.Winner, nil)
+		b.cancel(why)
+	}
+}
+
+func (b *body) beginWait() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.wait++
+	b.doubt.Reset(b.overdue)
+	b.deadline.Reset(b.client.patience)
+}
+
+func (b *body) endWait() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.wait += b.wait % 2
+	b.doubt.Stop()
+	b.deadline.Stop()
+}
+
 func (b *body) Read(p []byte) (int, error) {
-	b.timer.Reset(b.patience)
-	defer b.timer.Stop() // Our caller's own pauses are not the node's silence.
+	b.beginWait()
+	defer b.endWait() // Our caller's own pauses are not the node's silence.
 	return b.stream.Read(p)
 }
 
 func (b *body) Close() error {
-	b.timer.Stop()
+	b.endWait()
 	defer b.cancel(nil)
 	if b.stream == nil {
 		return nil

@@ -25,6 +25,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"quillmesh.dev/quillmesh/client/lookout"
 )
 
 // Config says how to reach a cluster.
@@ -41,7 +43,7 @@ type Config struct {
 	// Writer starts the IDs of this client's edits: "<Writer>:1", "<Writer>:2" and so on. No other client,
 	// and no earlier run of this one, may have used it. If empty, a random one is made.
 	Writer string
-	// Patience is how long to wait for one node's answer before trying the next.
+	// Patience is the longest wait for one node's answer. A node that has died, frozen or been cut off is left within a second, if another is ready.
 	// The default is just over the 5 seconds within which a node answers everything. A large request also gets the time to send it.
 	Patience time.Duration
 	// HTTP replaces the default HTTP client, and then CA and VerifyNode are not used. Redirects are never followed.
@@ -53,6 +55,7 @@ type Client struct {
 	http       *http.Client
 	credential string
 	patience   time.Duration
+	lookout    *lookout.Lookout
 	batchers   map[string]*batcher    // by node
 	name       atomic.Pointer[string] // the credential's, once known
 
@@ -76,12 +79,14 @@ func New(config Config) (*Client, error) {
 	if len(config.URLs) == 0 {
 		return nil, errors.New("give the URL of at least one node")
 	}
+	var addresses []string
 	for _, raw := range config.URLs {
 		if u, err := url.Parse(raw); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
 			return nil, fmt.Errorf("%q is not a node's URL: it should look like https://host:7401", raw)
 		}
 		address := strings.TrimRight(raw, "/")
 		c.nodes = append(c.nodes, node{url: address})
+		addresses = append(addresses, address)
 		c.batchers[address] = &batcher{client: c, node: address}
 	}
 	if config.HTTP != nil {
@@ -95,6 +100,7 @@ func New(config Config) (*Client, error) {
 	}
 	// No node redirects, and a request that is sent on to another path may erase something else.
 	c.http.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+	c.lookout = lookout.New(c.http, addresses)
 	return c, nil
 }
 

@@ -18,6 +18,8 @@ import (
 	jsonv2 "github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 	jsonv1 "github.com/go-json-experiment/json/v1"
+
+	"quillmesh.dev/quillmesh/client/lookout"
 )
 
 // avoidFor is how long a node that failed is passed over, if another works.
@@ -164,26 +166,26 @@ func (c *Client) open(ctx context.Context, node string, r request) (*body, error
 	if err != nil {
 		return nil, badRequest(err.Error())
 	}
-	b := newBody(ctx, timeToSend(request.ContentLength), c.patience)
+	b := c.newBody(ctx, node, lookout.TimeToSend(request.ContentLength))
+	answered := c.lookout.Sending(node, request.ContentLength)
 	response, err := c.http.Do(request.WithContext(b.ctx))
+	answered()
 	if err != nil {
 		b.Close()
 		return nil, err
 	}
+	b.endWait()
 	b.stream, b.stale = response.Body, response.Header.Get("Quillmesh-Stale") == "true"
 	// A proxy that compresses marks an ETag as weak. A node of release 0.3 takes it back only without that mark.
 	b.etag = ETag(strings.TrimPrefix(response.Header.Get("ETag"), "W/"))
 	b.endMark = response.Header.Get("Quillmesh-End-Mark")
 	if response.StatusCode >= 300 {
 		defer b.Close()
+		response.Body = b // so that this wait is bounded too
 		return nil, fmt.Errorf("%s: %w", node, readError(response))
 	}
+	c.lookout.Heard(node)
 	return b, nil
-}
-
-// timeToSend is what a node allows for a request's body. Buffers on the way hide how much of it has really arrived.
-func timeToSend(bytes int64) time.Duration {
-	return time.Duration(bytes) * 4 * time.Second / (256 << 10)
 }
 
 func badRequest(detail string) *Error {

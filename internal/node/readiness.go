@@ -2,9 +2,12 @@ package node
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/directory"
+	"quillmesh.dev/quillmesh/internal/node/liveness"
 	"quillmesh.dev/quillmesh/internal/node/placement"
 	"quillmesh.dev/quillmesh/internal/node/reconciler"
 )
@@ -32,6 +35,18 @@ func (n *Runtime) Ready() bool {
 		return n.CaughtUp() && n.weaned.Load()
 	}
 	return n.CaughtUp() || n.isWorking() && n.mayPassOn(placement.All)
+}
+
+// IsInTouch reports whether another site has answered just now. It is far quicker than any grade, since it only helps a client to choose a node.
+func (n *Runtime) IsInTouch() bool {
+	within := directory.LateAfter + directory.ProbeEvery
+	if n.Hosted() == 0 {
+		within = liveness.SlowAfter // It probes the other sites less often.
+	}
+	now := n.clock.Now()
+	return slices.ContainsFunc(n.directory.Peers(), func(c *directory.Peer) bool {
+		return c.Site != n.site && c.HasAnswered() && now.Sub(c.HeardAt()) < within
+	})
 }
 
 // mayPassOn reports whether each of some shards is known to be at work at another site.

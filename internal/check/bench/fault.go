@@ -48,10 +48,18 @@ type outage struct {
 	site *site
 }
 
-func (r *run) newOutage(name, victim string) (outage, error) {
+func faultNamed(name string) (fault, error) {
 	f, known := faults[name]
 	if !known {
-		return outage{}, fmt.Errorf("there is no fault %q: choose from %s", name, faultNames())
+		return f, fmt.Errorf("there is no fault %q: choose from %s", name, faultNames())
+	}
+	return f, nil
+}
+
+func (r *run) newOutage(name, victim string) (outage, error) {
+	f, err := faultNamed(name)
+	if err != nil {
+		return outage{}, err
 	}
 	i := slices.IndexFunc(r.sites, func(s *site) bool { return s.name == victim })
 	if i < 0 {

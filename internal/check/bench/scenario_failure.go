@@ -55,10 +55,15 @@ func (o outage) playFailure(ctx context.Context, p pace, length time.Duration) e
 }
 
 func nodeFailure() *Scenario {
-	s := newScenario("node-failure", "One node of a site is killed under the Firm load, and started again")
+	s := newScenario("node-failure", "One node of a site fails under the Firm load, and returns")
+	name := s.Flags.String("fault", "kill", "one of "+faultNames())
 	scale := s.Flags.Float64("scale", 0.05, "the share of the whole Firm load")
 	s.nodes = 4
 	s.play = func(ctx context.Context, r *run) error {
+		f, err := faultNamed(*name)
+		if err != nil {
+			return err
+		}
 		p := r.steady(100_000 * *scale)
 		if err := r.open(ctx, r.firmCast(*scale)); err != nil {
 			return err
@@ -72,16 +77,18 @@ func nodeFailure() *Scenario {
 			return err
 		}
 		if r.lab != nil {
-			victim.node.Kill()
+			if err := f.cause(r.lab, lab.Group{victim.node}); err != nil {
+				return err
+			}
 		}
-		without, err := r.hold(ctx, "with a node killed", p, r.lasting(20*time.Second))
+		without, err := r.hold(ctx, "with a node away", p, r.lasting(20*time.Second))
 		if r.lab != nil {
-			err = errors.Join(err, victim.node.Start())
+			err = errors.Join(err, f.mend(r.lab, lab.Group{victim.node}))
 		}
 		if err != nil {
 			return err
 		}
-		back, err := r.hold(ctx, "with it started again", p, r.lasting(20*time.Second)/2)
+		back, err := r.hold(ctx, "with it back", p, r.lasting(20*time.Second)/2)
 		r.setPace(pace{})
 		if err = errors.Join(err, r.drained(ctx)); err != nil {
 			return err
@@ -92,6 +99,7 @@ func nodeFailure() *Scenario {
 		earlier := before.only("the documents of other nodes, before", spared)
 		r.show(without, others, earlier, before, back)
 		r.figure("longest_wait_ms", r.measure(without).worst(func(s SiteFigures) Number { return s.Ack.Max + s.FloorMS }))
+		r.figure("latest_seen_ms", r.measure(without).worst(func(s SiteFigures) Number { return s.Visible.Max }))
 		r.figure("others_p99_ms", r.measure(others).ackP99())
 		r.figure("before_p99_ms", r.measure(earlier).ackP99())
 		return nil

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/client"
+	"quillmesh.dev/quillmesh/client/lookout"
 )
 
 // A site is one of the cluster's three, and the clients that call it home.
@@ -24,9 +25,10 @@ type site struct {
 	index   int
 	name    string
 	senders []*sender
-	client  *client.Client // stays at this site
-	nearest []*site        // all three, itself first
-	light   *lightWriter   // if the cast has them
+	client  *client.Client   // stays at this site
+	lookout *lookout.Lookout // of its senders
+	nearest []*site          // all three, itself first
+	light   *lightWriter     // if the cast has them
 
 	records   records
 	timings   timings
@@ -62,6 +64,13 @@ func (r *run) connect(targets []Site) error {
 	for _, s := range r.sites {
 		s.nearest = slices.Concat([]*site{s}, r.sites[:s.index], r.sites[s.index+1:])
 		slices.SortStableFunc(s.nearest, func(a, b *site) int { return cmp.Compare(r.delay(s, a), r.delay(s, b)) })
+		var urls []string
+		for _, other := range s.nearest {
+			for _, l := range other.senders {
+				urls = append(urls, l.url)
+			}
+		}
+		s.lookout = lookout.New(r.http, urls)
 	}
 	return nil
 }

@@ -15,6 +15,7 @@ type Node interface {
 	Name() string
 	Ready() bool
 	CaughtUp() bool
+	IsInTouch() bool
 	Period() time.Duration
 	Status(ctx context.Context) node.Status
 	Owner(doc string) node.Owner

@@ -53,6 +53,9 @@ func (o *Ops) join(ctx context.Context, q Query) (*feed.Watcher, error) {
 		}
 		return o.feeds.WatchRange(ctx, q.Doc, *q.Range)
 	}
+	if q.Since != "" && o.node.IsPassedOn(ctx, q.Doc) {
+		return o.feeds.Watch(ctx, q.Doc, q.Since) // It resumes after a failure, and the feed asks another site the same question.
+	}
 	if _, err := methodNewest.Versioned().Read(ctx, o.node, q.Doc, newest{q.Doc, q.Since}); unusable(err) {
 		q.Since = ""
 	} else if err != nil {

@@ -4,6 +4,7 @@ import type { Slice } from "../api/structure";
 import { Batcher } from "./batcher";
 import { EventParser } from "./events";
 import { type Call, Link, own, OwnError, type Query } from "./link";
+import { Lookout, overdueInWatchMs, Overtaken } from "./lookout";
 import { Negotiation } from "./negotiation";
 import { Owners } from "./owners";
 import { docPath, idInPath } from "./path";
@@ -97,6 +98,7 @@ export class Client {
   private home: string;
   private lookedHome = 0;
   private leave = new AbortController();
+  private lookout = new Lookout(() => this.nodes);
   private batcher = new Batcher(() => this.link);
   private owners: Owners;
   private ownersBatchers = new Map<string, Batcher>();
@@ -114,7 +116,7 @@ export class Client {
 
   /** The node in use. Moving to another aborts whatever was asked through this link. */
   get link(): Link {
-    return new Link(this.nodes[this.current], this.credential, this.leave.signal);
+    return new Link(this.nodes[this.current], this.credential, this.leave.signal, this.lookout);
   }
 
   /** Learns the cluster's other nodes. */
@@ -306,7 +308,7 @@ export class Client {
   }
 
   private batcherAt(url: string): Batcher {
-    const batcher = this.ownersBatchers.get(url) ?? new Batcher(() => new Link({ url, site: "" }, this.credential, this.leave.signal));
+    const batcher = this.ownersBatchers.get(url) ?? new Batcher(() => new Link({ url, site: "" }, this.credential, this.leave.signal, this.lookout));
     this.ownersBatchers.set(url, batcher);
     return batcher;
   }
@@ -383,7 +385,7 @@ export class Client {
     return this.persist(async (link) => {
       const parser = new EventParser();
       // A node sends its status every second, so a longer silence is a dead connection.
-      const call = { query: { since: own(since), cursors: true }, patienceMs: 4000 };
+      const call = { query: { since: own(since), cursors: true }, patienceMs: 4000, overdueMs: overdueInWatchMs };
       if (!call.query.since) await this.reachOwnWrites(link, doc);
       for await (const text of link.stream(`${docPath(doc)}/watch`, call, signal)) {
         this.failures = 0;
@@ -403,7 +405,7 @@ export class Client {
     return this.persist(async (link) => {
       const parser = new EventParser();
       await this.reachOwnWrites(link, doc);
-      for await (const text of link.stream(`${docPath(doc)}/watch`, { query: place, patienceMs: 4000 }, signal)) {
+      for await (const text of link.stream(`${docPath(doc)}/watch`, { query: place, patienceMs: 4000, overdueMs: overdueInWatchMs }, signal)) {
         this.failures = 0;
         const events = parser.feed(text) as RangeEvent[];
         for (const event of events) {
@@ -484,7 +486,7 @@ export class Client {
           continue;
         }
         this.failures++;
-        this.moveTo(this.next());
+        this.moveTo(error instanceof Overtaken ? this.nodes.findIndex(({ url }) => url === error.winner.url) : this.next());
         if (this.failures >= Math.min(3, this.nodes.length)) await pause(Math.min(50 * this.failures, 1000) * (0.5 + Math.random()));
       }
     }

@@ -1,4 +1,5 @@
 import { isFinal, isUnknownVersion, type Node, Problem } from "../api/protocol";
+import { type Lookout, overdueMs, Overtaken } from "./lookout";
 
 /** `afterOwn` is an `after` that the client has added by itself, to read its own writes. */
 export type Query = Record<string, string | number | boolean | undefined>;
@@ -10,6 +11,8 @@ export interface Call {
   body?: unknown;
   /** How long the node may stay silent. */
   patienceMs?: number;
+  /** From when a silence within the answer is a reason to look for a better node. */
+  overdueMs?: number;
   keepalive?: boolean;
   /** The `version` in the answer to this write is from before it. */
   namesEarlierVersion?: boolean;
@@ -65,6 +68,7 @@ export class Link {
     readonly node: Node,
     private credential: string | undefined,
     private signal?: AbortSignal,
+    private lookout?: Lookout,
   ) {}
 
   /** Makes one request. It throws a Problem for any answer but success. */
@@ -106,12 +110,12 @@ export class Link {
     try {
       const body = encode(call.body);
       allow((call.body instanceof Blob ? fileMs : answerMs) + sendingMs(body));
-      const response = await unlessAborted(this.request(path, call, body, ended), ended);
+      const response = await this.unlessOvertaken(unlessAborted(this.request(path, call, body, ended), ended), overdueMs, body);
       const reader = response.body?.getReader();
       const decoder = new TextDecoder();
       while (reader) {
         allow(call.patienceMs ?? answerMs);
-        const { done, value } = await unlessAborted(reader.read(), ended);
+        const { done, value } = await this.unlessOvertaken(unlessAborted(reader.read(), ended), call.overdueMs ?? overdueMs);
         if (done) return;
         yield decoder.decode(value, { stream: true });
       }
@@ -130,11 +134,34 @@ export class Link {
     const ask = () => this.stream("/healthz", { method: "HEAD" }, ended).next();
     const timer = setInterval(() => ask().catch((error) => error instanceof Problem || stop.abort(error)), answerMs / 3);
     try {
-      const response = await unlessAborted(this.request(path, call, encode(call.body), ended), ended).finally(() => clearInterval(timer));
+      const body = encode(call.body);
+      const answering = this.unlessOvertaken(unlessAborted(this.request(path, call, body, ended), ended), overdueMs, body);
+      const response = await answering.finally(() => clearInterval(timer));
       return await unlessAborted(response.blob(), ended);
     } finally {
       stop.abort();
     }
+  }
+
+  /** Waits for a part of an answer, unless that is late and another node is quicker to say that it is ready. */
+  private unlessOvertaken<T>(part: Promise<T>, dueMs: number, sent?: Body): Promise<T> {
+    const { lookout, node } = this;
+    if (!lookout) return part;
+    return new Promise((resolve, reject) => {
+      let hasEnded = false;
+      const doubt = async () => {
+        const winner = await lookout.judge(node);
+        if (winner) reject(new Overtaken(node, winner));
+        else if (!hasEnded) timer = setTimeout(doubt, overdueMs);
+      };
+      let timer = setTimeout(doubt, dueMs);
+      const answered = lookout.sending(node, sendingMs(sent));
+      void part.then(resolve, reject).finally(() => {
+        hasEnded = true;
+        clearTimeout(timer);
+        answered();
+      });
+    });
   }
 
   private orLeaving(...signals: (AbortSignal | undefined)[]): AbortSignal {
@@ -155,6 +182,7 @@ export class Link {
       signal,
     });
     if (!response.ok) throw await toProblem(response);
+    this.lookout?.heard(this.node);
     if (response.headers.get("Quillmesh-Stale") === "true") own(() => call.onStale?.());
     const endMark = response.headers.get("Quillmesh-End-Mark");
     if (endMark) call.onEndMark?.(endMark);

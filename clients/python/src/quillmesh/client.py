@@ -131,7 +131,7 @@ class Client(Calls):
         suffix = {"openai": "/openai/v1", "anthropic": "/anthropic"}[provider]
 
         def probe(node: str) -> str:
-            self._nodes.send("GET", node + path, {"to": 0, "fresh": True}, {})
+            self._nodes.send("GET", node, path, {"to": 0, "fresh": True}, {})
             return node + path + suffix
 
         return self._nodes.retry(probe, self._timeout)
@@ -160,7 +160,7 @@ class Client(Calls):
         doc = path.get("doc", "")
 
         def attempt(node: str) -> object:
-            answer = self._nodes.send(method, node + target, query, body)
+            answer = self._nodes.send(method, node, target, query, body)
             if method != "GET":
                 self._written.add(doc)
             if isinstance(answer, dict) and "duplicate" in answer:  # It is an acknowledgement.

@@ -4,13 +4,15 @@ import json
 import math
 import random
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import ExitStack, closing, contextmanager
 from time import monotonic, sleep
 from typing import Any, TypeVar
 
 import httpx
 
 from .errors import Error, Refused, Unavailable
+from .lookout import OVERDUE_SECONDS, Lookout
+from .relay import Relay
 
 T = TypeVar("T")
 
@@ -29,6 +31,7 @@ class Nodes:
         self._failed_at = {url.rstrip("/"): -math.inf for url in urls}
         self._shortcuts: dict[str, tuple[str, str]] = {}  # by document: a node, and the owner that it passes on to
         self._http = http
+        self._lookout = Lookout(list(self._failed_at), http)
 
     def __len__(self) -> int:
         return len(self._failed_at)
@@ -59,7 +62,8 @@ class Nodes:
         try:
             while True:
                 failures: dict[str, Exception] = {}
-                for node in self._best_first(doc):
+                while len(failures) < len(self):
+                    node = next(node for node in self._best_first(doc) if node not in failures)
                     try:
                         return attempt(node)
                     except (Refused, httpx.RequestError) as failure:
@@ -79,20 +83,46 @@ class Nodes:
             raise
 
     @contextmanager
-    def open(self, method: str, url: str, query: dict[str, Any], body: dict[str, Any]) -> Iterator[httpx.Response]:
+    def open(
+        self,
+        method: str,
+        node: str,
+        path: str,
+        query: dict[str, Any],
+        body: dict[str, Any],
+        overdue_seconds: float = OVERDUE_SECONDS,
+    ) -> Iterator[httpx.Response]:
         """Sends one request, without the fields that are None, and gives a successful answer unread."""
         content = json.dumps(_given(body), ensure_ascii=False, separators=(",", ":")).encode() if body else b""
-        timeout = PATIENCE_SECONDS + len(content) / SLOWEST_BYTES_PER_SECOND
-        with self._http.stream(method, url, params=_given(query), content=content, timeout=timeout) as response:
+        to_send = len(content) / SLOWEST_BYTES_PER_SECOND
+        timeout = PATIENCE_SECONDS + to_send
+        sending = self._http.stream(method, node + path, params=_given(query), content=content, timeout=timeout)
+        with ExitStack() as request:
+            if len(self) == 1:
+                response = request.enter_context(sending)
+            else:
+                relay = request.enter_context(closing(Relay(sending, overdue_seconds, lambda: self._doubt(node))))
+                with self._lookout.sending(node, to_send):
+                    response = relay.response()
             if not response.is_success:
                 response.read()
                 raise Refused(response)
+            self._lookout.heard(node)
             yield response
 
-    def send(self, method: str, url: str, query: dict[str, Any], body: dict[str, Any]) -> object:
-        with self.open(method, url, query, body) as response:
+    def send(self, method: str, node: str, path: str, query: dict[str, Any], body: dict[str, Any]) -> object:
+        with self.open(method, node, path, query, body) as response:
             content = response.read()
             return None if response.status_code == 204 else json.loads(content)
+
+    def _doubt(self, node: str) -> Exception | None:
+        verdict = self._lookout.judge(node)
+        if verdict is None:
+            return None
+        for loser in verdict.losers:
+            self.avoid(loser)
+        self._failed_at[verdict.winner] = -math.inf
+        return httpx.ReadTimeout(f"it is silent or not ready, and {verdict.winner} is ready")
 
 
 def _pause(rounds: int, failures: list[Exception]) -> float:

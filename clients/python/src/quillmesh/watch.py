@@ -10,6 +10,7 @@ from httpx_sse import EventSource
 
 from .api import EditPatch
 from .errors import Refused
+from .lookout import OVERDUE_IN_WATCH_SECONDS
 from .nodes import Nodes
 
 STALE_STATUSES = 3  # After so many in a row, another node is tried.
@@ -76,13 +77,14 @@ class Watch:
     def _connect(self, node: str) -> tuple[str, ExitStack, Iterator[Event]]:
         """Waits for the first event, so that a stream which ends at once is a failure like any other."""
         if self.version is None or self.has_written():  # Once the node has every acknowledged edit, so has a reset.
-            self.nodes.send("GET", node + self.path, {"to": 0, "fresh": True}, {})
+            self.nodes.send("GET", node, self.path, {"to": 0, "fresh": True}, {})
         query: dict[str, object] = {"since": self.version}
         if self.span:
             query = {"at": self.version, "from": self.span[0], "to": self.span[1]}
         try:
             with ExitStack() as connection:
-                events = _read(connection.enter_context(self.nodes.open("GET", f"{node}{self.path}/watch", query, {})))
+                stream = self.nodes.open("GET", node, f"{self.path}/watch", query, {}, OVERDUE_IN_WATCH_SECONDS)
+                events = _read(connection.enter_context(stream))
                 first = next(events)
                 return node, connection.pop_all(), chain([first], events)
         except Refused as refusal:
