@@ -126,6 +126,8 @@ func nodeState(n node.NodeStatus) string {
 		return "down"
 	case n.Failing:
 		return "disk full or failing"
+	case n.SlowDisk:
+		return "disk slow"
 	case n.Draining:
 		return "draining"
 	case n.Relayed:

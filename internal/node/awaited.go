@@ -75,6 +75,8 @@ func (n *Node) silentAttesters(s *Status, layout *directory.Layout) (sentences [
 func (n *Node) failingNodes(shards []ShardStatus) (sentences []string) {
 	if stall := n.stall(); stall != "" {
 		sentences = append(sentences, stall)
+	} else if n.limping.Load() {
+		sentences = append(sentences, limpingSentence)
 	}
 	if !slices.ContainsFunc(shards, func(s ShardStatus) bool { return s.Waiting != "" }) {
 		return sentences

@@ -22,7 +22,7 @@ func (collector) Describe(out chan<- *prometheus.Desc) {
 
 func (c collector) Collect(out chan<- prometheus.Metric) {
 	m := meter(out)
-	m.gauge("ready", readyHelp, one(c.CaughtUp()))
+	m.gauge("ready", readyHelp, one(c.KeepsUp()))
 	m.gauge("audit_log_incomplete", "Whether this node has yet to fetch some of the audit log.", one(!c.audit.Current()))
 	for _, node := range c.describeNodes(c.directory.Layout())[1:] {
 		id := node.Site + "/" + node.Node

@@ -37,8 +37,11 @@ func (n *Runtime) Ready() bool {
 	return n.CaughtUp() || n.isWorking() && n.mayPassOn(placement.All)
 }
 
-// IsInTouch reports whether another site has answered just now. It is far quicker than any grade, since it only helps a client to choose a node.
-func (n *Runtime) IsInTouch() bool {
+// IsPrompt reports whether this node is as good as any other for a client whose request is overdue.
+func (n *Runtime) IsPrompt() bool { return n.isInTouch() && !n.isAnyBypassed() }
+
+// isInTouch reports whether another site has answered just now. It is far quicker than any grade, since it only helps a client to choose a node.
+func (n *Runtime) isInTouch() bool {
 	within := directory.LateAfter + directory.ProbeEvery
 	if n.Hosted() == 0 {
 		within = liveness.SlowAfter // It probes the other sites less often.

@@ -28,6 +28,7 @@ type Runtime struct {
 	life      context.Context
 	workers   sync.WaitGroup
 	stopping  atomic.Bool
+	limping   atomic.Bool // see slow_disk.go
 	loopPulse pulse
 
 	format   *wire.Switch

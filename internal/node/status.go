@@ -53,8 +53,9 @@ type NodeStatus struct {
 	Up          bool    `json:"up"`
 	Relayed     bool    `json:"relayed,omitempty"` // reached only through another node
 	Draining    bool    `json:"draining,omitempty"`
-	Failing     bool    `json:"failing,omitempty"` // its disk is full, failing or hung, which also drains it
-	Refused     string  `json:"refused,omitempty"` // why we will not talk to it
+	Failing     bool    `json:"failing,omitempty"`   // its disk is full, failing or hung, which also drains it
+	SlowDisk    bool    `json:"slow_disk,omitempty"` // so slow just now that its requests go to another site, where they can
+	Refused     string  `json:"refused,omitempty"`   // why we will not talk to it
 	RoundTripMS float64 `json:"round_trip_ms"`
 	Shards      int     `json:"shards"`
 	MemoryBytes int64   `json:"memory_bytes,omitempty"` // its budget, once it has been heard
@@ -107,7 +108,7 @@ func (n *Node) Status(ctx context.Context) Status {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	layout := n.directory.Layout()
-	s := Status{Site: n.Site(), Node: n.Name(), Ready: n.CaughtUp(), Sites: n.sites, Nodes: n.describeNodes(layout), Backfilled: n.audit.Current()}
+	s := Status{Site: n.Site(), Node: n.Name(), Ready: n.KeepsUp(), Sites: n.sites, Nodes: n.describeNodes(layout), Backfilled: n.audit.Current()}
 	s.Memory, s.Disk = n.budget.describeMemory(), n.budget.describeDisk()
 	s.Memory.Warning = describeUnequalMemory(s.Nodes, s.Memory.LeastBudgetBytes)
 	s.Format = n.describeFormat(s.Nodes)
@@ -153,7 +154,7 @@ func (n *Node) Status(ctx context.Context) Status {
 func (n *Node) describeNodes(layout *directory.Layout) []NodeStatus {
 	nodes := []NodeStatus{{
 		Site: n.Site(), Node: n.Name(), URL: n.config.Self.URL, Build: n.config.Build, ReadsFormat: wire.NewestFormat,
-		Up: true, Draining: n.replicas.Unwilling(), Failing: n.replicas.Failing(), Shards: layout.Mine.Len(), MemoryBytes: int64(n.config.Memory),
+		Up: true, Draining: n.replicas.Unwilling(), Failing: n.replicas.Failing(), SlowDisk: n.directory.SlowDisk(), Shards: layout.Mine.Len(), MemoryBytes: int64(n.config.Memory),
 	}}
 	now := n.clock.Now()
 	for _, link := range n.links.Peers() {
@@ -164,7 +165,7 @@ func (n *Node) describeNodes(layout *directory.Layout) []NodeStatus {
 		news := c.News()
 		node := NodeStatus{
 			Site: n.sites[c.Site], Node: c.Name, URL: cmp.Or(news.URL, n.lastURL(c.ID)), Build: news.Build, ReadsFormat: news.ReadsFormat,
-			Up: link.Reachable && !c.Down(now), Relayed: link.Via != "", Draining: news.Unwilling(), Failing: news.Failing,
+			Up: link.Reachable && !c.Down(now), Relayed: link.Via != "", Draining: news.Unwilling(), Failing: news.Failing, SlowDisk: news.SlowDisk,
 			RoundTripMS: float64(link.RoundTrip.Microseconds()) / 1000, Shards: layout.HostedBy(c).Len(), MemoryBytes: news.MemoryBytes,
 		}
 		if link.Err != nil {

@@ -90,7 +90,7 @@ func (n *Runtime) setReadTimeAtSite(ctx context.Context, a answered) {
 func (n *Runtime) IsPassedOn(ctx context.Context, doc string) bool {
 	shard := mesh.ShardOf(doc)
 	h := n.replicas.Current(shard)
-	unready := h != nil && (!h.Condition().Serving || h.Condition().LacksTexts) || !n.isPrompt(n.Neighbour(shard))
+	unready := h != nil && (!h.Condition().Serving || h.Condition().LacksTexts || n.IsBypassed(shard)) || !n.isPrompt(n.Neighbour(shard))
 	return (unready || n.readTimes[shard].of(doc).read() != 0) && !staysAtSite(ctx)
 }
 

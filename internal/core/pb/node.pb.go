@@ -297,7 +297,9 @@ type News struct {
 	// The digest of the placement table on its disk.
 	SavedTable uint64 `protobuf:"fixed64,20,opt,name=saved_table,json=savedTable,proto3" json:"saved_table,omitempty"`
 	// The sites all of whose nodes' tables it has heard since it started.
-	HeardWhole    uint32 `protobuf:"varint,21,opt,name=heard_whole,json=heardWhole,proto3" json:"heard_whole,omitempty"`
+	HeardWhole uint32 `protobuf:"varint,21,opt,name=heard_whole,json=heardWhole,proto3" json:"heard_whole,omitempty"`
+	// Its disk takes so long to sync that another site would answer sooner.
+	SlowDisk      bool `protobuf:"varint,22,opt,name=slow_disk,json=slowDisk,proto3" json:"slow_disk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -428,6 +430,13 @@ func (x *News) GetHeardWhole() uint32 {
 		return x.HeardWhole
 	}
 	return 0
+}
+
+func (x *News) GetSlowDisk() bool {
+	if x != nil {
+		return x.SlowDisk
+	}
+	return false
 }
 
 type Gossip struct {
@@ -1967,7 +1976,7 @@ const file_internal_core_pb_node_proto_rawDesc = "" +
 	"\achanged\x18\x05 \x01(\x04R\achanged\x12-\n" +
 	"\bstatuses\x18\x06 \x03(\v2\x11.quillmesh.StatusR\bstatuses\x12\x1d\n" +
 	"\n" +
-	"same_state\x18\a \x01(\x06R\tsameState\"\xb8\x03\n" +
+	"same_state\x18\a \x01(\x06R\tsameState\"\xd5\x03\n" +
 	"\x04News\x12\x18\n" +
 	"\aleaving\x18\x01 \x01(\x04R\aleaving\x12\x18\n" +
 	"\alearned\x18\x02 \x01(\x04R\alearned\x12+\n" +
@@ -1986,7 +1995,8 @@ const file_internal_core_pb_node_proto_rawDesc = "" +
 	"\vsaved_table\x18\x14 \x01(\x06R\n" +
 	"savedTable\x12\x1f\n" +
 	"\vheard_whole\x18\x15 \x01(\rR\n" +
-	"heardWhole\"6\n" +
+	"heardWhole\x12\x1b\n" +
+	"\tslow_disk\x18\x16 \x01(\bR\bslowDisk\"6\n" +
 	"\x06Gossip\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\fR\x05table\"W\n" +

@@ -21,17 +21,17 @@ func (s *server) healthz(c *call) error {
 	return nil
 }
 
-var promptParameter = parameter{"prompt", "boolean", "and only while it hears another site. A client whose request is overdue asks this, to choose between waiting and another node"}
+var promptParameter = parameter{"prompt", "boolean", "and only while it hears another site, and passes nothing on for a slow disk. A client whose request is overdue asks this, to choose between waiting and another node"}
 
-var errOutOfTouch = problem.New(problem.CutOff, "this node has heard no other site just now: ask another")
+var errNotPrompt = problem.New(problem.Behind, "this node has heard no other site just now, or its disk is slow: ask another")
 
 func (s *server) readyz(c *call) error {
 	q, ready := c.query(), s.node.Ready()
 	if q.flag(localParameter.name) {
-		ready = ready && s.node.CaughtUp()
+		ready = ready && s.node.KeepsUp()
 	}
-	if q.flag(promptParameter.name) && ready && !s.node.IsInTouch() {
-		return errOutOfTouch
+	if q.flag(promptParameter.name) && ready && !s.node.IsPrompt() {
+		return errNotPrompt
 	}
 	if q.err != nil {
 		return q.err

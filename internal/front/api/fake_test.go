@@ -396,8 +396,8 @@ func (n *fakeNode) Status(context.Context) node.Status {
 
 func (n *fakeNode) Site() string                              { return "east" }
 func (n *fakeNode) Name() string                              { return "e1" }
-func (n *fakeNode) IsInTouch() bool                           { return true }
-func (n *fakeNode) CaughtUp() bool                            { return true }
+func (n *fakeNode) IsPrompt() bool                            { return true }
+func (n *fakeNode) KeepsUp() bool                             { return true }
 func (n *fakeNode) Ready() bool                               { return true }
 func (n *fakeNode) Period() time.Duration                     { return 24 * time.Hour }
 func (n *fakeNode) Owner(string) node.Owner                   { return node.Owner{Node: "e1"} }

@@ -14,8 +14,8 @@ type Node interface {
 	Site() string
 	Name() string
 	Ready() bool
-	CaughtUp() bool
-	IsInTouch() bool
+	KeepsUp() bool
+	IsPrompt() bool
 	Period() time.Duration
 	Status(ctx context.Context) node.Status
 	Owner(doc string) node.Owner

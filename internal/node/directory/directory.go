@@ -73,7 +73,7 @@ type Directory struct {
 	statuses     *probe.Board
 	announcement Announcement
 
-	outOfService atomic.Bool
+	outOfService, slowDisk atomic.Bool
 }
 
 // peerSet is copied when it grows, so that reading it takes no lock.
@@ -210,3 +210,9 @@ func (d *Directory) SetOutOfService(out bool) { d.outOfService.Store(out) }
 
 // OutOfService is as SetOutOfService last said.
 func (d *Directory) OutOfService() bool { return d.outOfService.Load() }
+
+// SetSlowDisk says whether this node's disk takes so long to sync that another site would answer sooner. Every pong says so.
+func (d *Directory) SetSlowDisk(slow bool) { d.slowDisk.Store(slow) }
+
+// SlowDisk is as SetSlowDisk last said.
+func (d *Directory) SlowDisk() bool { return d.slowDisk.Load() }

@@ -36,6 +36,7 @@ type News struct {
 	ReadsFormat int    // the newest
 	SavedTable  uint64 // the digest of the one on its disk
 	HeardWhole  mesh.SiteSet
+	SlowDisk    bool // see Directory.SetSlowDisk
 	Flags
 }
 
@@ -50,6 +51,7 @@ func (n *News) proto() *pb.News {
 		Leaving: uint64(n.Leaving), Learned: uint64(n.Learned), Draining: n.Draining, Failing: n.Failing,
 		UnixMicroseconds: n.Wall.UnixMicro(), ClusterId: n.ClusterID, HadDisk: n.HadDisk, Url: []byte(n.URL), Build: []byte(n.Build),
 		MemoryBytes: n.MemoryBytes, HistoryNanoseconds: int64(n.History), ReadsFormat: uint32(n.ReadsFormat), SavedTable: n.SavedTable, HeardWhole: uint32(n.HeardWhole),
+		SlowDisk: n.SlowDisk,
 	}
 }
 
@@ -60,7 +62,7 @@ func newsFromProto(m *pb.News) News {
 		},
 		Wall: time.UnixMicro(m.GetUnixMicroseconds()), ClusterID: m.GetClusterId(), HadDisk: m.GetHadDisk(), ReadsFormat: int(m.GetReadsFormat()),
 		URL: string(m.GetUrl()), Build: string(m.GetBuild()), Flags: Flags{m.GetMemoryBytes(), time.Duration(m.GetHistoryNanoseconds())},
-		SavedTable: m.GetSavedTable(), HeardWhole: mesh.SiteSet(m.GetHeardWhole()),
+		SavedTable: m.GetSavedTable(), HeardWhole: mesh.SiteSet(m.GetHeardWhole()), SlowDisk: m.GetSlowDisk(),
 	}
 }
 

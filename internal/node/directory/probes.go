@@ -137,7 +137,7 @@ func (d *Directory) HearPing(p *Peer, message []byte) {
 	heardWhole, layout := d.heardWhole(), d.Layout()
 	news := News{
 		Wall: d.env.Wall(), ClusterID: layout.Table.ClusterID, HadDisk: d.config.HadDisk, SavedTable: d.saved.Load().digest, HeardWhole: heardWhole,
-		URL: d.config.Self.URL, Build: d.config.Build, ReadsFormat: wire.NewestFormat, Flags: d.config.Flags,
+		URL: d.config.Self.URL, Build: d.config.Build, ReadsFormat: wire.NewestFormat, Flags: d.config.Flags, SlowDisk: d.SlowDisk(),
 	}
 	d.mu.Lock()
 	pong := d.statuses.Answer(ping)

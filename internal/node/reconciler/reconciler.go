@@ -7,6 +7,7 @@ package reconciler
 
 import (
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -88,7 +89,7 @@ type Reconciler[R Replica] struct {
 	readers           [mesh.Shards]atomic.Int32           // see Keep
 	plan              atomic.Pointer[[mesh.Shards]string]
 	ready             atomic.Bool
-	draining          atomic.Bool
+	draining, limping atomic.Bool
 	forcedUntil       atomic.Int64
 	failingUntil      atomic.Int64
 }
@@ -193,8 +194,18 @@ func (r *Reconciler[R]) Drain(drain bool) bool { return r.draining.Swap(drain) !
 // Force is an operator's word that this site's missing nodes are gone for good, so their shards move without waiting.
 func (r *Reconciler[R]) Force() { r.forcedUntil.Store(int64(r.env.Now().Add(forceFor))) }
 
+// SetLimping says whether this node's disk has been slow for long. It then drains, if a neighbour would do better.
+func (r *Reconciler[R]) SetLimping(limping bool) { r.limping.Store(limping) }
+
 // Unwilling reports whether this node is draining, or its disk is failing.
-func (r *Reconciler[R]) Unwilling() bool { return r.draining.Load() || r.Failing() }
+func (r *Reconciler[R]) Unwilling() bool { return r.drains() || r.Failing() }
+
+func (r *Reconciler[R]) drains() bool {
+	isBetter := func(p *directory.Peer) bool {
+		return p.Site == r.site && p.Up(r.env.Now()) && !p.News().Unwilling() && !p.News().SlowDisk
+	}
+	return r.draining.Load() || r.limping.Load() && slices.ContainsFunc(r.directory.Peers(), isBetter)
+}
 
 // Failing reports whether its disk is full, failing or hung.
 func (r *Reconciler[R]) Failing() bool {
@@ -306,7 +317,7 @@ func (r *Reconciler[R]) currentCondition(shard mesh.Shard) *replica.Condition {
 
 // announce tells the others what this node is doing about moves. A replica that has left has been stopped by now.
 func (r *Reconciler[R]) announce() {
-	a := directory.Announcement{Leaving: r.planner.mover.Leaving, Watching: r.copies, Draining: r.draining.Load(), Failing: r.Failing()}
+	a := directory.Announcement{Leaving: r.planner.mover.Leaving, Watching: r.copies, Draining: r.drains(), Failing: r.Failing()}
 	if !r.Ready() {
 		a.Watching = placement.All
 	}

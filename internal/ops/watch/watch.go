@@ -82,7 +82,7 @@ type source struct {
 }
 
 func (s *source) Pull(ctx context.Context, from feed.Position) (feed.Update, error) {
-	if s.subscription != nil && s.at == from {
+	if s.subscription != nil && s.at == from && !s.node.IsBypassed(mesh.ShardOf(s.doc)) {
 		return s.draw(ctx)
 	}
 	s.Close()

@@ -308,7 +308,8 @@ export class Client {
   }
 
   private batcherAt(url: string): Batcher {
-    const batcher = this.ownersBatchers.get(url) ?? new Batcher(() => new Link({ url, site: "" }, this.credential, this.leave.signal, this.lookout));
+    const batcher =
+      this.ownersBatchers.get(url) ?? new Batcher(() => new Link({ url, site: "" }, this.credential, this.leave.signal, this.lookout));
     this.ownersBatchers.set(url, batcher);
     return batcher;
   }
@@ -405,7 +406,11 @@ export class Client {
     return this.persist(async (link) => {
       const parser = new EventParser();
       await this.reachOwnWrites(link, doc);
-      for await (const text of link.stream(`${docPath(doc)}/watch`, { query: place, patienceMs: 4000, overdueMs: overdueInWatchMs }, signal)) {
+      for await (const text of link.stream(
+        `${docPath(doc)}/watch`,
+        { query: place, patienceMs: 4000, overdueMs: overdueInWatchMs },
+        signal,
+      )) {
         this.failures = 0;
         const events = parser.feed(text) as RangeEvent[];
         for (const event of events) {

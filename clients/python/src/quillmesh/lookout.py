@@ -1,8 +1,8 @@
 """Tells a node that has died, frozen or been cut off from one that is only slow.
 
-Neither closes its connections, so a request cannot tell by waiting. When one is overdue, its node is asked whether it is
-ready. After a head start the other nodes are asked too, one by one. The request is given up only if one of them answers
-first. So nothing is sent twice when the whole cluster is slow, or our own line is.
+Neither closes its connections, so a request cannot tell by waiting. When one is overdue, its node is asked whether it
+is ready. After a head start the other nodes are asked too, one by one. The request is given up only if one of them
+answers first. So nothing is sent twice when the whole cluster is slow, or our own line is.
 """
 
 import math

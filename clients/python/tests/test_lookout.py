@@ -1,0 +1,71 @@
+"""Nodes that leave a request unanswered."""
+
+from collections.abc import Iterator
+from threading import Event
+
+import httpx
+import pytest
+
+from quillmesh import Client
+
+STATUS = b'event: status\ndata: {"version": "%s"}\n\n'
+
+
+@pytest.fixture
+def thaw() -> Iterator[Event]:
+    yield (event := Event())
+    event.set()
+
+
+@pytest.mark.parametrize("is_cut_off", [False, True])
+def test_an_edit_leaves_a_node_that_cannot_answer_for_the_first_that_can(thaw: Event, is_cut_off: bool) -> None:
+    edits: list[httpx.Request] = []
+
+    def answer(request: httpx.Request) -> httpx.Response:
+        if request.method == "POST":
+            edits.append(request)
+        elif is_cut_off and request.url.host != "far":
+            return httpx.Response(503)
+        if request.url.host != "far":
+            thaw.wait()
+        return httpx.Response(200, json={"id": "bot:1"})
+
+    client = Client("http://near, http://neighbour, http://far", transport=httpx.MockTransport(answer))
+    client.replace("lease", id="bot:1", base="v", old="a", new="b")
+    assert [edit.url.host for edit in edits] == ["near", "far"]
+    assert edits[0].content == edits[1].content
+
+
+def test_an_edit_stays_at_a_node_that_is_only_slow(thaw: Event) -> None:
+    edits, questions = [], []
+
+    def answer(request: httpx.Request) -> httpx.Response:
+        if request.method == "POST":
+            edits.append(request.url.host)
+            thaw.wait()
+        elif request.url.host == "far":
+            thaw.wait()
+        else:
+            questions.append(request)
+            if len(questions) == 2:
+                thaw.set()
+        return httpx.Response(200, json={"id": "bot:1"})
+
+    client = Client("http://near, http://far", transport=httpx.MockTransport(answer))
+    client.replace("lease", id="bot:1", base="v", old="a", new="b")
+    assert edits == ["near"]
+
+
+def test_a_watch_leaves_a_frozen_node(thaw: Event) -> None:
+    def stream(host: str) -> Iterator[bytes]:
+        yield STATUS % host.encode()
+        thaw.wait()
+
+    def answer(request: httpx.Request) -> httpx.Response:
+        if request.url.path == "/readyz" and request.url.host == "near":
+            thaw.wait()
+        content = stream(request.url.host) if request.url.path.endswith("/watch") else b""
+        return httpx.Response(200, content=content, headers={"Content-Type": "text/event-stream"})
+
+    events = Client("http://near, http://far", transport=httpx.MockTransport(answer)).watch("lease", since="v")
+    assert [next(events).version, next(events).version] == ["near", "far"]
