@@ -38,6 +38,9 @@ func play(t *testing.T, answers ...string) (*Client, *script) {
 }
 
 func (s *script) serve(node string, w http.ResponseWriter, r *http.Request) {
+	if r.URL.Path == "/readyz" {
+		return
+	}
 	var edit Edit
 	json.NewDecoder(r.Body).Decode(&edit)
 	s.mu.Lock()

@@ -76,7 +76,10 @@ func (n *pacedNodes) RoundTrip(r *http.Request) (*http.Response, error) {
 		}()
 		answer.Body = events
 	}
-	return answer, n.wait(r.Context(), p, takes)
+	if err := n.wait(r.Context(), p, takes); err != nil {
+		return nil, err
+	}
+	return answer, nil
 }
 
 func editOf(size int) Edit {

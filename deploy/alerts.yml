@@ -1,5 +1,18 @@
 # Prometheus alert rules for a Quillmesh cluster, whose nodes are scraped as the job "quillmesh". See docs/operations.md#what-to-watch.
 groups:
+  # It fires within 5 s if the nodes are scraped every second.
+  - name: quillmesh-writes
+    interval: 1s
+    rules:
+      - alert: QuillmeshWritesWait
+        expr: quillmesh_writes_waiting_shards > 0
+        for: 1s
+        labels: {severity: critical}
+        annotations:
+          summary: >-
+            Writes wait in {{ $value }} of this node's shards{{ with $labels.waits_for }}, for {{ . }}{{ end }}.
+            {{ if eq $labels.paid_edits_stopped "true" }}Paid edits have stopped in every shard. {{ end -}}
+            The risk of an override in these shards is: {{ $labels.override_risk }}. Read quillmesh status before you override.
   - name: quillmesh
     rules:
       - alert: QuillmeshNodeDown

@@ -226,3 +226,16 @@ tests:
           - exp_labels: {instance: troubled, severity: warning}
             exp_annotations:
               summary: A certificate of this node expires within 30 days. Renew it with quillmesh init --renew, or replace the public one.
+  - interval: 1s
+    input_series:
+      - {series: 'quillmesh_writes_waiting_shards{instance="well",waits_for="northmoor/n1"}', values: '_ 3 stale'}
+      - {series: 'quillmesh_writes_waiting_shards{instance="troubled",waits_for="northmoor/n1",paid_edits_stopped="true",override_risk="none"}', values: '21x120'}
+    alert_rule_test:
+      - alertname: QuillmeshWritesWait
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {instance: troubled, severity: critical, waits_for: northmoor/n1, paid_edits_stopped: "true", override_risk: none}
+            exp_annotations:
+              summary: >-
+                Writes wait in 21 of this node's shards, for northmoor/n1. Paid edits have stopped in every shard.
+                The risk of an override in these shards is: none. Read quillmesh status before you override.

@@ -19,7 +19,7 @@ type AwaitedNode struct {
 }
 
 func (a AwaitedNode) String() string {
-	return fmt.Sprintf("%d shards wait for %s/%s, which does not answer and may hold acknowledged edits that no running node can vouch for. %s",
+	return fmt.Sprintf("%d shards wait for %s/%s, which does not answer. %s",
 		a.Shards, a.Site, a.Node, a.Remedy)
 }
 

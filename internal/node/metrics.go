@@ -1,6 +1,8 @@
 package node
 
 import (
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -68,6 +70,10 @@ func (c collector) collectShards(m meter) {
 			lag[site] += entries
 		}
 	}
+	if wait := c.writesWait(shards); wait != nil {
+		m.gauge("writes_waiting_shards", "Shards hosted here that take no edits, even through another site. It is absent if there are none.", float64(wait.Shards),
+			"waits_for", "paid_edits_stopped", "override_risk", strings.Join(wait.For, ", "), strconv.FormatBool(wait.PaidEditsStopped), string(wait.Override.Risk))
+	}
 	for state, count := range states {
 		m.gauge("replicas", "Replicas hosted here.", float64(count), "state", state)
 	}
@@ -104,7 +110,7 @@ func (c collector) collectWork(m meter) {
 
 type meter chan<- prometheus.Metric
 
-// gauge takes no label, or one label's name and value.
+// gauge takes the labels' names, and then their values.
 func (m meter) gauge(name, help string, value float64, label ...string) {
 	half := len(label) / 2
 	desc := prometheus.NewDesc("quillmesh_"+name, help, label[:half], nil)

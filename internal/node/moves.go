@@ -83,8 +83,10 @@ func Left(err error) bool {
 	return isCopyOf(err, ErrNotHosted) || isCopyOf(err, loop.ErrGone) || isCopyOf(err, service.ErrUnready) || isCopyOf(err, service.ErrBarrierUnmet)
 }
 
-// Interrupted reports whether an error says that a replica has stopped with the request in its log, so that its successor may yet apply that.
-func Interrupted(err error) bool { return isCopyOf(err, loop.ErrInterrupted) }
+// Interrupted reports whether an error says that a replica has stopped with the request in its log, or has stopped waiting for it, so that it may yet be applied.
+func Interrupted(err error) bool {
+	return isCopyOf(err, loop.ErrInterrupted) || isCopyOf(err, service.ErrLeftInLog)
+}
 
 // isCopyOf also knows an error that has come from another node.
 func isCopyOf(err error, known *problem.Error) bool {

@@ -91,7 +91,7 @@ func (n *Runtime) serving(shards []ShardStatus) Serving {
 
 // hasHostElsewhere asks less of a shard that this node does not probe.
 func (n *Runtime) hasHostElsewhere(shard mesh.Shard) bool {
-	if !n.replicas.Ready() || n.Hosted().Has(shard) {
+	if host := n.Neighbour(shard); !n.replicas.Ready() || n.Hosted().Has(shard) || host != nil && host.Down(n.clock.Now()) {
 		return n.mayPassOn(about(shard).Shards)
 	}
 	return n.otherSitesAnswerFor(shard)

@@ -5,7 +5,9 @@ import (
 	"log/slog"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/placement"
 )
 
 // A node is graded by the writes that it finishes, since its probes need no disk.
@@ -36,9 +38,11 @@ func (g *gait) check(isSlow bool) {
 
 func (n *Node) keepTimingCommits(ctx context.Context) {
 	var g gait
+	var bypassedFor [mesh.Shards]int // checks
 	every(ctx, checkProgressEvery, func() {
 		isSlow := n.disk.CommitTime() >= slowCommit
 		n.directory.SetSlowDisk(isSlow)
+		n.standAside(&bypassedFor)
 		g.check(isSlow)
 		n.replicas.SetLimping(g.isLimping)
 		switch was := n.limping.Swap(g.isLimping); {
@@ -48,6 +52,23 @@ func (n *Node) keepTimingCommits(ctx context.Context) {
 			slog.Info("this node's disk is quick again")
 		}
 	})
+}
+
+// standAside sends on the edits that were under way. It does so twice, since some may have been on their way to the replica.
+func (n *Node) standAside(bypassedFor *[mesh.Shards]int) {
+	for shard := range placement.All.Each() {
+		h := n.replicas.Current(shard)
+		if h == nil || !n.IsBypassed(shard) {
+			if h != nil && bypassedFor[shard] > 0 {
+				h.Do((*replica.Replica).StepIn)
+			}
+			bypassedFor[shard] = 0
+			continue
+		}
+		bypassedFor[shard]++
+		turnAway := bypassedFor[shard] <= 2
+		h.Do(func(r *replica.Replica) { r.StandAside(turnAway) })
+	}
 }
 
 var limpingSentence = "this node's disk takes over " + slowCommit.String() + " for a write, so its work goes to a neighbour or to the other sites, where they can take it: " +
@@ -62,11 +83,14 @@ func (n *Runtime) IsBypassed(shard mesh.Shard) bool {
 		return false
 	}
 	for site := range mesh.Everyone.Without(n.site).All() {
-		if host := n.HostAt(site, shard); !n.isUp(host) || host.News().SlowDisk {
+		host := n.HostAt(site, shard)
+		report, isCurrent := host.Report(shard, n.clock.Now())
+		worksWithThird := isCurrent && report.Installed && (report.Members & report.Hears).Has(mesh.Third(n.site, site))
+		if !worksWithThird || !n.isUp(host) || host.News().SlowDisk {
 			return false
 		}
 	}
-	return n.mayPassOn(about(shard).Shards)
+	return true
 }
 
 // isAnyBypassed is for a client that can choose another node.

@@ -28,6 +28,8 @@ type Status struct {
 	Sites   []string      `json:"sites"`
 	Nodes   []NodeStatus  `json:"nodes"`
 	Shards  []ShardStatus `json:"shards"` // this site's replicas
+	// WritesWait is absent unless they do. Waiting then begins with the same in words.
+	WritesWait *WritesWait `json:"writes_wait,omitempty"`
 	// Backfilled is true while every replica at this site is a full copy, ledger and old IDs included, none is moving or on a failing disk,
 	// and their nodes and this one have fetched the audit log.
 	Backfilled bool `json:"backfilled"`
@@ -67,6 +69,7 @@ type ShardStatus struct {
 	Node        string           `json:"node"`
 	State       string           `json:"state"`
 	Waiting     string           `json:"waiting,omitempty"`
+	Wait        *ShardWait       `json:"wait,omitempty"`
 	BadDisks    []string         `json:"bad_disks,omitempty"` // the sites whose empty or old disks it waits because of
 	Epoch       uint64           `json:"epoch"`
 	Roster      []string         `json:"roster"`
@@ -123,7 +126,8 @@ func (n *Node) Status(ctx context.Context) Status {
 			}
 		}
 	}
-	s.Serving = n.serving(s.Shards)
+	s.Serving, s.WritesWait = n.serving(s.Shards), n.writesWait(s.Shards)
+	s.Waiting = s.WritesWait.sentences()
 	if silent := n.directory.Unmet(); len(silent) > 0 && layout.Table.Founded != placement.All {
 		s.Waiting = append(s.Waiting, fmt.Sprintf("a new cluster opens once its nodes have heard from each other, since a silent one may hold an earlier cluster: start %v, or check the addresses", silent))
 	}
@@ -190,6 +194,7 @@ func (n *Node) describeAbsent(shard mesh.Shard, layout *directory.Layout) ShardS
 		s.Waiting = fmt.Sprintf("%s is not running its shards. A neighbour takes them over once replicas that have kept running "+
 			"at the other sites are known to hold every acknowledged edit", s.Node)
 	}
+	s.Wait = n.describeWait(&s, layout)
 	return s
 }
 
@@ -216,6 +221,7 @@ func (n *Node) describeHere(context.Context, struct{}) (shards []ShardStatus, _ 
 		if planned := n.replicas.Planned(shard); planned != n.Name() && n.otherSitesAnswerFor(shard) {
 			s.MovingTo = planned
 		}
+		s.Wait = n.describeWait(&s, layout)
 		shards, lacksBytes = append(shards, s), lacksBytes+condition.LacksBytes
 	}
 	for i := range shards {

@@ -118,14 +118,19 @@ func (d *Detector) Ignore(sites mesh.SiteSet) {
 func (d *Detector) Grade(s mesh.Site) Grade {
 	site := &d.sites[s]
 	quiet := d.now.Since(site.answered)
-	slowDisk := !site.savingSince.IsZero() && d.now.Since(site.savingSince) >= d.silence/slowDiskShare
 	switch {
 	case quiet >= d.silence && !d.awaitsLongerRoute(s) || d.ended.Has(s) || d.ignored.Has(s):
 		return Down
-	case quiet >= d.silence/overdueShare || site.roundTrip >= d.silence/roundTripShare || slowDisk:
+	case quiet >= d.silence/overdueShare || site.roundTrip >= d.silence/roundTripShare || d.HasSlowDisk(s):
 		return Slow
 	}
 	return Up
+}
+
+// HasSlowDisk reports whether a site has said for a while that it is saving.
+func (d *Detector) HasSlowDisk(s mesh.Site) bool {
+	since := d.sites[s].savingSince
+	return !since.IsZero() && d.now.Since(since) >= d.silence/slowDiskShare
 }
 
 func (d *Detector) regrade() {

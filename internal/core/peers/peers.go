@@ -25,7 +25,7 @@ type Progress struct {
 	Pledged   bool // not to form a view with the third site alone
 	Retired   bool // the third site, so that this one may restart without it
 	CaughtUp  bool // it could join a view change without holding anyone up
-	Saving    bool // its hard state has changed, and is not yet on disk
+	Saving    bool // its hard state has changed, and is not yet on disk; or its disk is so slow that it stands aside
 	Sound     bool // its disk is a full copy: it has installed a view, and backfilled
 	HasGaps   bool // its disk lacks some of the texts or the history that a snapshot skipped
 	LacksIDs  bool // or some of the dedup records, and has no spares for them

@@ -47,6 +47,14 @@ func (a *Account) inDoubt(board *Board, day Day) bool {
 	return (a.ahead.doubts(day) || board.doubted.Load() != 0) && !board.allChecked(a.self.Shard, a.timeline, day)
 }
 
+// InDoubt reports whether nothing is spent anywhere, because some shard has yet to check its takes.
+func (b *Board) InDoubt(day Day) bool {
+	b.mu.Lock()
+	timeline := b.timelines[0]
+	b.mu.Unlock()
+	return b.doubted.Load() != 0 && !b.allChecked(0, timeline, day)
+}
+
 func (a *Account) confirmTimeline(t *cycle) {
 	if !a.ahead.doubts(t.day) || t.inDoubt {
 		return

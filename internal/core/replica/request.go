@@ -95,7 +95,7 @@ func (l serviceLog) AppendDecision(e *entry.Entry) {
 // MuchNearer leaves a margin, so that sites at about the same distance do not pass the deciding back and forth.
 func (l serviceLog) MuchNearer(site, than mesh.Site) bool {
 	h := l.r.health
-	return h.Dependable(site) && (!h.Dependable(than) || h.RoundTrip(than) > h.RoundTrip(site)*5/4+5*time.Millisecond)
+	return h.Dependable(site) && !l.r.peers.Of(site).Saving && (!h.Dependable(than) || h.RoundTrip(than) > h.RoundTrip(site)*5/4+5*time.Millisecond)
 }
 
 func (l serviceLog) HasRecentNews() bool {

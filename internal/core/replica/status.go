@@ -30,6 +30,7 @@ func (r *Replica) progress() Progress {
 		Archived: r.state.Archive.Archived(), Recoverable: r.recoverable(), Decided: r.fresh.LastDecision(), LacksIDs: r.state.Archive.Lacking(),
 	}
 	r.view.Describe(&p)
+	p.Saving = p.Saving || r.standsAside
 	if p != r.latest {
 		p.Serial++
 		r.latest = p

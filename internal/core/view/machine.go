@@ -90,7 +90,7 @@ type otherSite struct {
 	present  mesh.Moment // when it last did its share as a member of the view
 	missed   mesh.Moment // when it was last Down or missed here
 	started  mesh.Moment // when its present process first answered
-	returned mesh.Moment // when it was last taken back into the view, with no restart
+	returned mesh.Moment // when it was last taken back into the view with no restart, or only its slow disk kept it out
 
 	incarnation uint64 // the last that answered, other than a learner
 	resumed     uint64 // its State.Resumed
@@ -239,6 +239,10 @@ func (m *Machine) Observe() {
 	}
 	for s := range m.config.Health.Heard().All() {
 		peer, answered := m.config.Peers.Of(s), m.config.Health.LastAnswer(s)
+		if m.config.Health.HasSlowDisk(s) && !m.current.Members.Has(s) && !m.config.Health.Overdue(answered) {
+			// It can still join a view, which is all that a survivor would need. To retire it would only make the next loss wait.
+			m.others[s].returned = answered
+		}
 		sharing := peer.Active && peer.CaughtUp && peer.View == m.current.Ballot
 		if sharing && answered.Instant() > m.others[s].present.Instant() {
 			m.others[s].present = answered

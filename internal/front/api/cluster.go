@@ -118,6 +118,8 @@ type clusterAnswer struct {
 	Sites      []siteSummary `json:"sites"`
 
 	WaitingShards int `json:"waiting_shards,omitzero" jsonschema:"how many of the 64 shards take no edits at this site"`
+	// WritesWait is absent unless they do.
+	WritesWait *node.WritesWait `json:"writes_wait,omitempty" jsonschema:"present while some shards take no edits here, even through another site"`
 }
 
 type siteSummary struct {
@@ -139,7 +141,8 @@ type nodeSummary struct {
 
 func (s *server) cluster(c *call) error {
 	status := s.statusOfNode(c.r.Context())
-	answer := clusterAnswer{Site: status.Site, Node: status.Node, Ready: status.Ready, Backfilled: status.Backfilled, Waiting: status.Waiting, Clocks: status.Clocks}
+	answer := clusterAnswer{Site: status.Site, Node: status.Node, Ready: status.Ready, Backfilled: status.Backfilled, Waiting: status.Waiting, Clocks: status.Clocks,
+		WritesWait: status.WritesWait}
 	for _, site := range status.Sites {
 		answer.Sites = append(answer.Sites, summarise(status, site))
 	}

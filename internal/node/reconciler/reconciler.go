@@ -322,7 +322,9 @@ func (r *Reconciler[R]) announce() {
 		a.Watching = placement.All
 	}
 	for shard := range placement.All.Each() {
-		if r.planner.inputs.Plan[shard] == r.directory.Name() {
+		host := r.directory.Layout().Neighbour(shard)
+		isOrphaned := host != nil && !host.Up(r.env.Now()) // Any node must be able to say what it waits for.
+		if r.planner.inputs.Plan[shard] == r.directory.Name() || isOrphaned {
 			a.Watching = a.Watching.With(shard)
 		}
 		learner := r.learners[shard].Load()

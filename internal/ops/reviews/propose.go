@@ -12,6 +12,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/node/memory"
 	"quillmesh.dev/quillmesh/internal/ops/docs"
 	"quillmesh.dev/quillmesh/internal/ops/heavy"
@@ -295,8 +296,10 @@ func (o *Ops) confirmPending(ctx context.Context, edit docs.Edit, result *Propos
 // awaitDecision is for a suggestion whose decision follows by itself. Its site may have taken a retry for a first attempt,
 // so it leaves that undecided only if it has all that was acknowledged before the request began.
 func (o *Ops) awaitDecision(ctx context.Context, edit docs.Edit, result *Proposed, began mesh.Instant) error {
-	if _ = o.awaitState(ctx, edit, result, verdictWithin-o.node.Now().Sub(began)); result.isFinal() {
+	if err := o.awaitState(ctx, edit, result, verdictWithin-o.node.Now().Sub(began)); result.isFinal() {
 		return nil
+	} else if node.Left(err) {
+		return err
 	}
 	if _, err := o.node.Ask(ctx, mesh.ShardOf(edit.Doc), &replica.Staleness{Fresh: true, Since: began}); err != nil {
 		return err

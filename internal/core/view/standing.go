@@ -1,0 +1,104 @@
+package view
+
+import (
+	"quillmesh.dev/quillmesh/internal/core/peers"
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// Standing is how far a site's replica can be trusted to have all that the site has voted for.
+type Standing uint8
+
+const (
+	// Blank is a disk that has never worked, or whose place another has taken.
+	Blank Standing = iota
+	// Old is known to be an earlier copy.
+	Old
+	// Unproven has restarted. It has everything if it is the disk that was last in use, but nothing shows that.
+	Unproven
+	// Current has forgotten nothing, and no participant knows of a replacement.
+	Current
+)
+
+// standing judges one participant by what all of them show.
+func (p *Proposal) standing(site mesh.Site, r *request) Standing {
+	state := &r.states[site]
+	if p.badDisks(r).Has(site) {
+		if p.lostDisks(r).Has(site) {
+			return Blank
+		}
+		return Old
+	}
+	for other := range p.Members.Without(site).All() {
+		if state.replaced(site, &r.states[other]) {
+			return Unproven
+		}
+	}
+	if state.KeptRunning() && p.recovered(site, state) && p.Registrations[site].Incarnation == state.Incarnation {
+		return Current
+	}
+	return Unproven
+}
+
+// Survivor is a replica that still answers.
+type Survivor struct {
+	State    State
+	Progress peers.Progress
+	// MayHaveRival says that another node of its site is silent, and so may have taken its place unheard.
+	MayHaveRival bool
+}
+
+// OverrideCost is what an override would give up. Exactly one of its sets has members, unless nobody survives.
+type OverrideCost struct {
+	// Covering have every acknowledged edit between them, so nothing is lost.
+	Covering mesh.SiteSet
+	// Unproven have too, unless one is on an old disk or has been replaced.
+	Unproven mesh.SiteSet
+	// Lacking are two or more sites that are silent, or lack something. Edits that only they had are lost.
+	Lacking mesh.SiteSet
+}
+
+// CostOfOverride judges a shard by its survivors, which are nil for the silent sites.
+//
+// An edit is acknowledged on two sites' votes. So any two sites that have forgotten nothing have them all,
+// and so has one of two voters, for as long as it has promised no other view.
+func CostOfOverride(survivors [mesh.Sites]*Survivor) OverrideCost {
+	var r request
+	for site, s := range survivors {
+		if s != nil {
+			r.proposer, r.members, r.states[site] = mesh.Site(site), r.members.With(mesh.Site(site)), s.State
+		}
+	}
+	p := r.merged()
+	var current, unproven, soleVoter mesh.SiteSet
+	for site := range r.members.All() {
+		s, standing := survivors[site], p.standing(site, &r)
+		switch {
+		case standing < Unproven || !s.State.Whole || s.State.Old || s.Progress.HasGaps || s.Progress.LacksIDs:
+		case standing == Unproven || s.MayHaveRival || !s.Progress.Sound:
+			unproven = unproven.With(site)
+		default:
+			current = current.With(site)
+		}
+		if s.Progress.Retired && s.State.active() && s.State.View == r.newest().View {
+			soleVoter = soleVoter.With(site)
+		}
+	}
+	hasNewest := false // If not, the view would start from another disk's history.
+	for site := range current.All() {
+		hasNewest = hasNewest || r.states[site].View == r.newest().View
+	}
+	switch usable := current | unproven; {
+	case current&soleVoter != 0:
+		return OverrideCost{Covering: current & soleVoter}
+	case current.Len() >= 2 && hasNewest:
+		return OverrideCost{Covering: current}
+	case unproven&soleVoter != 0:
+		return OverrideCost{Unproven: unproven & soleVoter}
+	case usable.Len() >= 2 && unproven != 0:
+		return OverrideCost{Unproven: unproven}
+	case usable.Len() >= 2:
+		return OverrideCost{Lacking: mesh.Everyone}
+	default:
+		return OverrideCost{Lacking: mesh.Everyone &^ usable}
+	}
+}
