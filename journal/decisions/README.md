@@ -87,6 +87,8 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 ## Disks, links and nodes
 
 - [Turning a format on](format-gate.md): a roll call, a stamp on the store and a label on every message.
+- [A slow disk stands aside](slow-disks.md): its requests go elsewhere in half a second, and its site is not retired for it.
+- [The cost of an override](cost-of-an-override.md): when `status` may call one free.
 - [Rolling restarts](rolling-restarts.md): a stop hands its shards over, and requests wait for them and follow them.
 - [Formats that can grow](formats-that-grow.md): protobuf for control records, what it costs, and a rolling upgrade to a second build.
 - [Format 13](format-13.md): extensions that cost nothing while empty, kinds that name their format, and an upgrade from the real release.
@@ -123,6 +125,7 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 
 ## What clients meet
 
+- [Silent nodes](silent-nodes.md): a client leaves one only for a node that has just proved quicker.
 - [An edit's way through HTTP](api-edit-path.md): a strict parser, and bounded memory for slow clients.
   **Partly replaced:** its fixed memory for bodies, by [a share of the budget](containment.md).
 - [Agents' tools](api-agents-tools.md): searches used to share the next copy of the text; a replace must name its base.
