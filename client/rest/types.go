@@ -172,6 +172,7 @@ type ClusterAnswer struct {
 	Clocks        []string      `json:"clocks,omitzero"` // a warning for each clock that disagrees with the cluster's time
 	Sites         []SiteSummary `json:"sites"`
 	WaitingShards int           `json:"waiting_shards,omitzero"` // how many of the 64 shards take no edits at this site
+	WritesWait    *WritesWait   `json:"writes_wait,omitzero"`    // present while some shards take no edits here, even through another site
 }
 
 type CommentAnswer struct {
@@ -608,6 +609,7 @@ type NodeStatus struct {
 	Relayed     bool    `json:"relayed,omitzero"`
 	Draining    bool    `json:"draining,omitzero"`
 	Failing     bool    `json:"failing,omitzero"`
+	SlowDisk    bool    `json:"slow_disk,omitzero"`
 	Refused     string  `json:"refused,omitzero"`
 	RoundTripMS float64 `json:"round_trip_ms"`
 	Shards      int     `json:"shards"`
@@ -666,6 +668,11 @@ type OutlineAnswer struct {
 	StalenessMS int64     `json:"staleness_ms"`
 	Headings    []Heading `json:"headings"`
 	Next        int       `json:"next,omitzero"` // the from of the next page; absent on the last
+}
+
+type OverrideCost struct {
+	Risk  string   `json:"risk"` // none: these sites have every acknowledged edit; conditional: they have, unless one is on an old disk or has been replaced; loss: edits that only these sites had are lost
+	Sites []string `json:"sites,omitzero"`
 }
 
 type Overruled struct {
@@ -1021,6 +1028,7 @@ type ShardStatus struct {
 	Node              string           `json:"node"`
 	State             string           `json:"state"`
 	Waiting           string           `json:"waiting,omitzero"`
+	Wait              *ShardWait       `json:"wait,omitzero"`
 	BadDisks          []string         `json:"bad_disks,omitzero"`
 	Epoch             int64            `json:"epoch"`
 	Roster            []string         `json:"roster"`
@@ -1037,6 +1045,12 @@ type ShardStatus struct {
 	Docs              int              `json:"docs"`
 	FullCopyInSeconds int64            `json:"full_copy_in_seconds,omitzero"`
 	LacksAuditLog     bool             `json:"lacks_audit_log,omitzero"`
+}
+
+type ShardWait struct {
+	Lasts    bool         `json:"lasts"`
+	For      []string     `json:"for,omitzero"`
+	Override OverrideCost `json:"override"`
 }
 
 type ShareRequest struct {
@@ -1151,6 +1165,7 @@ type Status struct {
 	Sites             []string      `json:"sites"`
 	Nodes             []NodeStatus  `json:"nodes"`
 	Shards            []ShardStatus `json:"shards"`
+	WritesWait        *WritesWait   `json:"writes_wait,omitzero"`
 	Backfilled        bool          `json:"backfilled"`
 	FullCopyInSeconds int64         `json:"full_copy_in_seconds,omitzero"`
 	Restores          []string      `json:"restores,omitzero"`
@@ -1398,4 +1413,11 @@ type Wording struct {
 	From int    `json:"from"`
 	To   int    `json:"to"`
 	Text string `json:"text"` // cut to 65,536 characters
+}
+
+type WritesWait struct {
+	Shards           int          `json:"shards"`
+	For              []string     `json:"for,omitzero"` // the silent nodes, as SITE/NODE, and the sites on empty or old disks
+	PaidEditsStopped bool         `json:"paid_edits_stopped"`
+	Override         OverrideCost `json:"override"`
 }

@@ -223,6 +223,8 @@ export interface ClusterAnswer {
   waiting?: string[];
   /** how many of the 64 shards take no edits at this site */
   waiting_shards?: number;
+  /** present while some shards take no edits here, even through another site */
+  writes_wait?: WritesWait;
 }
 
 export interface CommentAnswer {
@@ -763,6 +765,7 @@ export interface NodeStatus {
   round_trip_ms: number;
   shards: number;
   site: string;
+  slow_disk?: boolean;
   up: boolean;
   url?: string;
 }
@@ -827,6 +830,12 @@ export interface OutlineAnswer {
   stale: boolean;
   staleness_ms: number;
   version: string;
+}
+
+export interface OverrideCost {
+  /** none: these sites have every acknowledged edit; conditional: they have, unless one is on an old disk or has been replaced; loss: edits that only these sites had are lost */
+  risk: string;
+  sites?: string[];
 }
 
 export interface Overruled {
@@ -1286,7 +1295,14 @@ export interface ShardStatus {
   shard: number;
   staleness_ms: number;
   state: string;
+  wait?: ShardWait;
   waiting?: string;
+}
+
+export interface ShardWait {
+  for?: string[];
+  lasts: boolean;
+  override: OverrideCost;
 }
 
 export interface ShareRequest {
@@ -1436,6 +1452,7 @@ export interface Status {
   site: string;
   sites: string[];
   waiting?: string[];
+  writes_wait?: WritesWait;
 }
 
 export interface StructureAck {
@@ -1751,4 +1768,12 @@ export interface Wording {
   /** cut to 65,536 characters */
   text: string;
   to: number;
+}
+
+export interface WritesWait {
+  /** the silent nodes, as SITE/NODE, and the sites on empty or old disks */
+  for?: string[];
+  override: OverrideCost;
+  paid_edits_stopped: boolean;
+  shards: number;
 }

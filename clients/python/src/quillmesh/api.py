@@ -404,6 +404,18 @@ SiteSummary = TypedDict("SiteSummary", {
     "up": bool,
 })
 
+OverrideCost = TypedDict("OverrideCost", {
+    "risk": str,
+    "sites": NotRequired[list[str]],
+})
+
+WritesWait = TypedDict("WritesWait", {
+    "for": NotRequired[list[str]],
+    "override": OverrideCost,
+    "paid_edits_stopped": bool,
+    "shards": int,
+})
+
 ClusterAnswer = TypedDict("ClusterAnswer", {
     "backfilled": bool,
     "clocks": NotRequired[list[str]],
@@ -413,6 +425,7 @@ ClusterAnswer = TypedDict("ClusterAnswer", {
     "sites": list[SiteSummary],
     "waiting": NotRequired[list[str]],
     "waiting_shards": NotRequired[int],
+    "writes_wait": NotRequired[WritesWait],
 })
 
 CommentAnswer = TypedDict("CommentAnswer", {
@@ -822,6 +835,7 @@ NodeStatus = TypedDict("NodeStatus", {
     "round_trip_ms": float,
     "shards": int,
     "site": str,
+    "slow_disk": NotRequired[bool],
     "up": bool,
     "url": NotRequired[str],
 })
@@ -1151,6 +1165,12 @@ SettleRequest = TypedDict("SettleRequest", {
     "text": str,
 })
 
+ShardWait = TypedDict("ShardWait", {
+    "for": NotRequired[list[str]],
+    "lasts": bool,
+    "override": OverrideCost,
+})
+
 ShardStatus = TypedDict("ShardStatus", {
     "applied": list[int],
     "backfilled": bool,
@@ -1171,6 +1191,7 @@ ShardStatus = TypedDict("ShardStatus", {
     "shard": int,
     "staleness_ms": int,
     "state": str,
+    "wait": NotRequired[ShardWait],
     "waiting": NotRequired[str],
 })
 
@@ -1252,6 +1273,7 @@ Status = TypedDict("Status", {
     "site": str,
     "sites": list[str],
     "waiting": NotRequired[list[str]],
+    "writes_wait": NotRequired[WritesWait],
 })
 
 StructureAck = TypedDict("StructureAck", {
