@@ -32,5 +32,5 @@ The prototype had twice the cache, and memtables of 32 MB. We halved both: a rel
 ## Found on the way
 
 With checkpoints at other moments, seed 19 of `TestErasingUnderFaults` met a second form of `set-aside-1`. A learner had heard of an erasure ahead of its logs, and all three sites then crashed and began a timeline.
-`view.Machine.Abandons` stopped it for `HeardErased` alone: all its committed entries were kept. Nothing is lost, and the rule is older than this work. It is not fixed.
+`view.Machine.Abandons` stopped it for `HeardErased` alone: all its committed entries were kept. Nothing is lost, and the rule is older than this work. It has [since been fixed](../bugs/0.4/erased-ahead.md).
 The flag could be cleared once the replica has applied that erasure from its own log, but that changes the protocol, and needs the model first.

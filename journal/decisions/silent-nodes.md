@@ -38,7 +38,16 @@ A watch that resumes at the dead host's neighbour asked another site for the new
 
 ## Figures
 
-FIGURES
+`bench node-failure --fault pause --scale 0.1 --secure`: twelve nodes and 10,000 edits/s, on a quiet machine of 32 cores. Three alternate runs of one build, with the rule turned off and on.
+
+| | off | on |
+| --- | --- | --- |
+| the slowest edit, ms | 6,245; 5,712; 5,749 | 793; 808; 702 |
+| the latest watcher, ms above the one-way delay | 7,320; 6,478; 6,475 | 1,000; 1,150; 1,006 |
+| p99 in other nodes' documents, ms above the floor | 381; 80; 76 | 92; 70; 67 |
+
+The first pair ran on a starved host. **Watchers miss the second by up to 0.15 s.**
+On three crowded cores at 500 edits/s, one run each, the slowest edit and the latest watcher took 586 and 876 ms for a freeze, 745 and 1,127 for cut links, and 530 and 706 for a kill.
 
 The roofline for an edit is the 0.4 s that the rule waits, and then three round trips if the neighbour passes it on: 0.64 s at Varnholm and 0.72 s at Northmoor.
 For a watcher of a quiet document it is 0.7 s and two round trips.

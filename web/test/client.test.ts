@@ -14,6 +14,7 @@ type Reply = [status: number, body: object | string, headers?: Record<string, st
 async function node(t: TestContext, ...replies: Reply[]) {
   const asked: string[] = [];
   const server = createServer(async (request, response) => {
+    if (request.url!.startsWith("/readyz")) return void response.end();
     asked.push(`${request.url} ${await text(request)}`.trim());
     const reply = replies.shift()!;
     if (reply === "hang up") response.destroy();

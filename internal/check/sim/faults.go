@@ -34,8 +34,25 @@ func (w *World) revive(id mesh.Site) {
 	}
 }
 
-// restartIfFenced is the operator of the random runs, in which nothing else may stop a replica.
+// refill does what a node does with a copy that must be fetched again. It waits until the other sites hold the shard.
+func (w *World) refill(s *site) {
+	if s.process != nil {
+		return // It has been started again, and will say so again.
+	}
+	if w.mayBreak(s.id) {
+		s.bad, s.disk = true, newDisk()
+	}
+	w.revive(s.id)
+}
+
+// restartIfFenced is the operator of the random runs, in which nothing else may stop a replica, unless it asks to be refilled.
 func (w *World) restartIfFenced(p *process, err error) {
+	if errors.Is(err, replica.ErrErasedAhead) {
+		if p.site.process == p {
+			w.after(time.Second, func() { w.refill(p.site) })
+		}
+		return
+	}
 	if !errors.Is(err, replica.ErrFenced) {
 		w.failf("%s stopped: %v", p.name(), err)
 	}

@@ -99,7 +99,7 @@ var mutants = []mutant{
 	one("two-lost-disks-form-a-view", "core/view/proposal.go", "lost >= 2", "lost >= 4"),
 	one("found-twice", "core/view/proposal.go", "p.Founding && !mayFound", "p.Founding && !mayFound && false"),
 	one("strangers-form-a-view", "core/peers/peers.go", "id != 0 && t.clusterID != 0 && id != t.clusterID", "false"),
-	one("abandoned-disk-joins", "core/view/timeline.go", "return mayUndoErasure || !m.current.sharedWith(next).Includes(m.mayBeCommitted(next))", "return mayUndoErasure"),
+	one("abandoned-disk-joins", "core/view/timeline.go", "return mayUndoErasure || m.dropsCommitted(next)", "return mayUndoErasure"),
 	one("forks-are-forgotten", "core/view/timeline.go", "if !base.Ballot.IsZero() {", "if false {"),
 	one("highest-ballot-of-any-timeline", "core/view/timeline.go", "return oneKeptRunning && ", "return false && oneKeptRunning && "),
 	one("one-site-abandons-another", "core/view/timeline.go", "Less(first.state.View) && m.current", "Less(first.state.View) || m.current"),

@@ -166,8 +166,16 @@ func (m *Machine) bothOthers() (first, second *otherSite) {
 // Only an override, or two bad disks at once, can do that. The replica must never enter that view.
 func (m *Machine) Abandons(next *View) bool {
 	mayUndoErasure := m.state.HeardErased && next.Timeline != m.current.Timeline && !m.mayHaveBegunTimeline()
-	return mayUndoErasure || !m.current.sharedWith(next).Includes(m.mayBeCommitted(next))
+	return mayUndoErasure || m.dropsCommitted(next)
 }
+
+func (m *Machine) dropsCommitted(next *View) bool {
+	return !m.current.sharedWith(next).Includes(m.mayBeCommitted(next))
+}
+
+// OnlyErasedAhead reports whether all that keeps this replica out of the later view is an erasure which that may have undone.
+// Its disk then has nothing that the view lacks, and need not be kept.
+func (m *Machine) OnlyErasedAhead() bool { return m.Diverged() && !m.dropsCommitted(m.later) }
 
 // NoteHeardErased records that the disk is about to lose a document whose erasure its logs may lack.
 func (m *Machine) NoteHeardErased() {

@@ -83,3 +83,15 @@ func TestADiskThatErasedOnHearsayEntersNoTimelineThatBeganWithoutIt(t *testing.T
 	k.restart(a)
 	k.expectView(5*time.Second, mesh.Everyone)
 }
+
+func TestADiskThatErasedOnHearsayIsKeptOnlyIfItHasWhatTheOtherTimelineLacks(t *testing.T) {
+	for held, isKept := range map[uint64]bool{5: false, 6: true} {
+		s := founded(t).restart(c)
+		s.held = mesh.Vector{5, 5, held}
+		s.NoteHeardErased()
+		next := restored(*s.Current(), s.Current().Ballot.Round+1, 5)
+		if s.HeardOf(&next); !s.Diverged() || s.OnlyErasedAhead() == isKept {
+			t.Errorf("with %d entries of its own, it stays out: %v, and is kept: %v", held, s.Diverged(), !s.OnlyErasedAhead())
+		}
+	}
+}

@@ -305,6 +305,9 @@ func (r *Reconciler[R]) reap(shard mesh.Shard, now mesh.Instant) {
 	case errors.Is(err, replica.ErrDamaged):
 		slot.damaged = true
 		r.events.note(slog.LevelError, "data on disk is damaged: it will be fetched again, once the other sites are seen to hold it", shard, err)
+	case errors.Is(err, replica.ErrErasedAhead):
+		slot.damaged = true
+		r.events.note(slog.LevelInfo, "a copy will be fetched again, once the other sites are seen to hold it; it has no edit that they lack", shard, err)
 	case errors.Is(err, loop.ErrPanic):
 		r.events.note(slog.LevelError, "a replica met a bug, and will start again; the other shards carry on", shard, err)
 	default:
