@@ -59,7 +59,7 @@ func (n *Node) handOffHere(ctx context.Context, to successor) (inherited, error)
 		return nil, ErrGarbled
 	}
 	h := n.replicas.LastCurrent(to.Shard)
-	if h == nil {
+	if h == nil || n.yielding.Load() > 0 {
 		return nil, ErrNotHosted
 	}
 	ctx, cancel := context.WithTimeout(ctx, rpc.Within)

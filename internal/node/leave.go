@@ -21,6 +21,7 @@ func (n *Node) Leave(ctx context.Context) {
 		time.Sleep(reconciler.StepEvery)
 		hosted |= n.Hosted()
 	}
+	n.yieldBeforeStopping(ctx)
 	if given := hosted &^ n.Hosted(); given != 0 {
 		slog.Info("handed shards over, before stopping", "shards", reconciler.Describe(given), "kept", n.Hosted().Len(), "after", time.Since(began).Round(time.Millisecond))
 	}

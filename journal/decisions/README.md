@@ -89,6 +89,7 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 - [Turning a format on](format-gate.md): a roll call, a stamp on the store and a label on every message.
 - [A slow disk stands aside](slow-disks.md): its requests go elsewhere in half a second, and its site is not retired for it.
 - [The cost of an override](cost-of-an-override.md): when `status` may call one free.
+- [Stopping a node beside a retired site](beside-a-retired-site.md): it stays to attest; why a seal proves too little, and the four rules that a handoff would need.
 - [Rolling restarts](rolling-restarts.md): a stop hands its shards over, and requests wait for them and follow them.
 - [Formats that can grow](formats-that-grow.md): protobuf for control records, what it costs, and a rolling upgrade to a second build.
 - [Format 13](format-13.md): extensions that cost nothing while empty, kinds that name their format, and an upgrade from the real release.

@@ -93,3 +93,21 @@ func wholeStatusOf(n *lab.Node) (s node.Status) {
 	_ = json.Unmarshal([]byte(tryAsk(n, "GET /v1/status", "").body), &s)
 	return s
 }
+
+// The node that breaks a tie has the first name, and is among those that stop.
+func TestEditsGoOnBesideARetiredSiteAfterANodeOfEachOtherHasStopped(t *testing.T) {
+	t.Parallel()
+	c, v, k, n := startFallible(t, lab.Config{Nodes: 2})
+	docs := signedDocuments(t, v, 8)
+	awaitWholeCluster(t, c)
+	must(t, c.Site(v.Site)[1].Stop())
+	c.Site(n.Site).Kill()
+	awaitShards(t, lab.Group{v, k}, 2, n.Site)
+	must(t, k.Stop())
+	for _, doc := range docs {
+		appendWords(t, c.Site(k.Site)[1], doc, " Sealed.")
+		if a := want(t, v, "GET /v1/docs/"+doc+"?fresh=true", "", "200"); a.Text != "Signed. Sealed." {
+			t.Errorf("%s is %q", doc, a.Text)
+		}
+	}
+}

@@ -42,6 +42,12 @@ func (d *Directory) HearsAttesters(partner mesh.Site, now mesh.Instant) bool {
 	return d.areEnough(view.Pairing{Partner: partner, HasMoved: true}, d.heardWhole().Has(partner), func(p *Peer) bool { return p.Up(now) })
 }
 
+// OthersCanAttest is HearsAttesters, as it will be once this node has stopped.
+func (d *Directory) OthersCanAttest(partner mesh.Site, now mesh.Instant) bool {
+	allPartners, most := d.count(partner, false, func(p *Peer) bool { return p.isInformed(d.site, partner) && p.Up(now) })
+	return allPartners || most
+}
+
 // HearsAllOf reports whether no node of a site can have taken a shard over unknown to this one. One that has restarted may have forgotten that it did.
 func (d *Directory) HearsAllOf(site mesh.Site, now mesh.Instant) bool {
 	return !slices.ContainsFunc(d.Peers(), func(p *Peer) bool { return p.Site == site && !(p.Up(now) && p.isInformed(site, site)) })

@@ -21,9 +21,10 @@ const (
 	TrustRestarted   Weakening = "count a node that has not heard all the others since it started"
 	TrustAllPartners Weakening = "let a stand-in count all the partner's nodes, though they have restarted"
 	SpareOwnDisk     Weakening = "ask no attesters of a host that has restarted on its own disk"
+	TrustSealed      Weakening = "count a node that has restarted with a seal, which may lie on a machine that it had left"
 )
 
-var Weakenings = []Weakening{NoAttesters, EitherHalf, OwnClaimOnly, WithoutPartner, TrustRestarted, TrustAllPartners, SpareOwnDisk}
+var Weakenings = []Weakening{NoAttesters, EitherHalf, OwnClaimOnly, WithoutPartner, TrustRestarted, TrustAllPartners, SpareOwnDisk, TrustSealed}
 
 // Node n is at site n%2.
 const nodes = 4
@@ -155,7 +156,7 @@ func (m *search) crash(s state, n int) {
 	next.wentBack = true
 	for _, also := range []int{n, n ^ 2} {
 		next.nodes[also] = startOf(also, s.first)
-		next.nodes[also].isOld = true
+		next.nodes[also].isOld, next.nodes[also].informed = true, m.weakened == TrustSealed
 		m.reach(next, step{s, "restarts on an old disk with", n, also})
 	}
 }
