@@ -299,7 +299,11 @@ type News struct {
 	// The sites all of whose nodes' tables it has heard since it started.
 	HeardWhole uint32 `protobuf:"varint,21,opt,name=heard_whole,json=heardWhole,proto3" json:"heard_whole,omitempty"`
 	// Its disk takes so long to sync that another site would answer sooner.
-	SlowDisk      bool `protobuf:"varint,22,opt,name=slow_disk,json=slowDisk,proto3" json:"slow_disk,omitempty"`
+	SlowDisk bool `protobuf:"varint,22,opt,name=slow_disk,json=slowDisk,proto3" json:"slow_disk,omitempty"`
+	// Its edits wait for a core, or for their shards' steps.
+	Late bool `protobuf:"varint,40,opt,name=late,proto3" json:"late,omitempty"`
+	// By how many steps it is to be given less work than its neighbours.
+	Handicap      uint32 `protobuf:"varint,41,opt,name=handicap,proto3" json:"handicap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -437,6 +441,20 @@ func (x *News) GetSlowDisk() bool {
 		return x.SlowDisk
 	}
 	return false
+}
+
+func (x *News) GetLate() bool {
+	if x != nil {
+		return x.Late
+	}
+	return false
+}
+
+func (x *News) GetHandicap() uint32 {
+	if x != nil {
+		return x.Handicap
+	}
+	return 0
 }
 
 type Gossip struct {
@@ -1976,7 +1994,7 @@ const file_internal_core_pb_node_proto_rawDesc = "" +
 	"\achanged\x18\x05 \x01(\x04R\achanged\x12-\n" +
 	"\bstatuses\x18\x06 \x03(\v2\x11.quillmesh.StatusR\bstatuses\x12\x1d\n" +
 	"\n" +
-	"same_state\x18\a \x01(\x06R\tsameState\"\xd5\x03\n" +
+	"same_state\x18\a \x01(\x06R\tsameState\"\x85\x04\n" +
 	"\x04News\x12\x18\n" +
 	"\aleaving\x18\x01 \x01(\x04R\aleaving\x12\x18\n" +
 	"\alearned\x18\x02 \x01(\x04R\alearned\x12+\n" +
@@ -1996,7 +2014,9 @@ const file_internal_core_pb_node_proto_rawDesc = "" +
 	"savedTable\x12\x1f\n" +
 	"\vheard_whole\x18\x15 \x01(\rR\n" +
 	"heardWhole\x12\x1b\n" +
-	"\tslow_disk\x18\x16 \x01(\bR\bslowDisk\"6\n" +
+	"\tslow_disk\x18\x16 \x01(\bR\bslowDisk\x12\x12\n" +
+	"\x04late\x18( \x01(\bR\x04late\x12\x1a\n" +
+	"\bhandicap\x18) \x01(\rR\bhandicap\"6\n" +
 	"\x06Gossip\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\fR\x05table\"W\n" +

@@ -16,6 +16,7 @@ type Node interface {
 	Ready() bool
 	KeepsUp() bool
 	IsPrompt() bool
+	Starved() bool
 	Period() time.Duration
 	Status(ctx context.Context) node.Status
 	Owner(doc string) node.Owner
