@@ -19,7 +19,7 @@ type AwaitedNode struct {
 }
 
 func (a AwaitedNode) String() string {
-	return fmt.Sprintf("%d shards wait for %s/%s, which does not answer and may hold acknowledged edits that no running node can vouch for. %s",
+	return fmt.Sprintf("%d shards wait for %s/%s, which does not answer. %s",
 		a.Shards, a.Site, a.Node, a.Remedy)
 }
 
@@ -75,6 +75,8 @@ func (n *Node) silentAttesters(s *Status, layout *directory.Layout) (sentences [
 func (n *Node) failingNodes(shards []ShardStatus) (sentences []string) {
 	if stall := n.stall(); stall != "" {
 		sentences = append(sentences, stall)
+	} else if n.limping.Load() {
+		sentences = append(sentences, limpingSentence)
 	}
 	if !slices.ContainsFunc(shards, func(s ShardStatus) bool { return s.Waiting != "" }) {
 		return sentences

@@ -28,6 +28,8 @@ type Status struct {
 	Sites   []string      `json:"sites"`
 	Nodes   []NodeStatus  `json:"nodes"`
 	Shards  []ShardStatus `json:"shards"` // this site's replicas
+	// WritesWait is absent unless they do. Waiting then begins with the same in words.
+	WritesWait *WritesWait `json:"writes_wait,omitempty"`
 	// Backfilled is true while every replica at this site is a full copy, ledger and old IDs included, none is moving or on a failing disk,
 	// and their nodes and this one have fetched the audit log.
 	Backfilled bool `json:"backfilled"`
@@ -53,8 +55,9 @@ type NodeStatus struct {
 	Up          bool    `json:"up"`
 	Relayed     bool    `json:"relayed,omitempty"` // reached only through another node
 	Draining    bool    `json:"draining,omitempty"`
-	Failing     bool    `json:"failing,omitempty"` // its disk is full, failing or hung, which also drains it
-	Refused     string  `json:"refused,omitempty"` // why we will not talk to it
+	Failing     bool    `json:"failing,omitempty"`   // its disk is full, failing or hung, which also drains it
+	SlowDisk    bool    `json:"slow_disk,omitempty"` // so slow just now that its requests go to another site, where they can
+	Refused     string  `json:"refused,omitempty"`   // why we will not talk to it
 	RoundTripMS float64 `json:"round_trip_ms"`
 	Shards      int     `json:"shards"`
 	MemoryBytes int64   `json:"memory_bytes,omitempty"` // its budget, once it has been heard
@@ -66,6 +69,7 @@ type ShardStatus struct {
 	Node        string           `json:"node"`
 	State       string           `json:"state"`
 	Waiting     string           `json:"waiting,omitempty"`
+	Wait        *ShardWait       `json:"wait,omitempty"`
 	BadDisks    []string         `json:"bad_disks,omitempty"` // the sites whose empty or old disks it waits because of
 	Epoch       uint64           `json:"epoch"`
 	Roster      []string         `json:"roster"`
@@ -107,7 +111,7 @@ func (n *Node) Status(ctx context.Context) Status {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	layout := n.directory.Layout()
-	s := Status{Site: n.Site(), Node: n.Name(), Ready: n.CaughtUp(), Sites: n.sites, Nodes: n.describeNodes(layout), Backfilled: n.audit.Current()}
+	s := Status{Site: n.Site(), Node: n.Name(), Ready: n.KeepsUp(), Sites: n.sites, Nodes: n.describeNodes(layout), Backfilled: n.audit.Current()}
 	s.Memory, s.Disk = n.budget.describeMemory(), n.budget.describeDisk()
 	s.Memory.Warning = describeUnequalMemory(s.Nodes, s.Memory.LeastBudgetBytes)
 	s.Format = n.describeFormat(s.Nodes)
@@ -122,7 +126,8 @@ func (n *Node) Status(ctx context.Context) Status {
 			}
 		}
 	}
-	s.Serving = n.serving(s.Shards)
+	s.Serving, s.WritesWait = n.serving(s.Shards), n.writesWait(s.Shards)
+	s.Waiting = s.WritesWait.sentences()
 	if silent := n.directory.Unmet(); len(silent) > 0 && layout.Table.Founded != placement.All {
 		s.Waiting = append(s.Waiting, fmt.Sprintf("a new cluster opens once its nodes have heard from each other, since a silent one may hold an earlier cluster: start %v, or check the addresses", silent))
 	}
@@ -153,7 +158,7 @@ func (n *Node) Status(ctx context.Context) Status {
 func (n *Node) describeNodes(layout *directory.Layout) []NodeStatus {
 	nodes := []NodeStatus{{
 		Site: n.Site(), Node: n.Name(), URL: n.config.Self.URL, Build: n.config.Build, ReadsFormat: wire.NewestFormat,
-		Up: true, Draining: n.replicas.Unwilling(), Failing: n.replicas.Failing(), Shards: layout.Mine.Len(), MemoryBytes: int64(n.config.Memory),
+		Up: true, Draining: n.replicas.Unwilling(), Failing: n.replicas.Failing(), SlowDisk: n.directory.SlowDisk(), Shards: layout.Mine.Len(), MemoryBytes: int64(n.config.Memory),
 	}}
 	now := n.clock.Now()
 	for _, link := range n.links.Peers() {
@@ -164,7 +169,7 @@ func (n *Node) describeNodes(layout *directory.Layout) []NodeStatus {
 		news := c.News()
 		node := NodeStatus{
 			Site: n.sites[c.Site], Node: c.Name, URL: cmp.Or(news.URL, n.lastURL(c.ID)), Build: news.Build, ReadsFormat: news.ReadsFormat,
-			Up: link.Reachable && !c.Down(now), Relayed: link.Via != "", Draining: news.Unwilling(), Failing: news.Failing,
+			Up: link.Reachable && !c.Down(now), Relayed: link.Via != "", Draining: news.Unwilling(), Failing: news.Failing, SlowDisk: news.SlowDisk,
 			RoundTripMS: float64(link.RoundTrip.Microseconds()) / 1000, Shards: layout.HostedBy(c).Len(), MemoryBytes: news.MemoryBytes,
 		}
 		if link.Err != nil {
@@ -189,6 +194,7 @@ func (n *Node) describeAbsent(shard mesh.Shard, layout *directory.Layout) ShardS
 		s.Waiting = fmt.Sprintf("%s is not running its shards. A neighbour takes them over once replicas that have kept running "+
 			"at the other sites are known to hold every acknowledged edit", s.Node)
 	}
+	s.Wait = n.describeWait(&s, layout)
 	return s
 }
 
@@ -215,6 +221,7 @@ func (n *Node) describeHere(context.Context, struct{}) (shards []ShardStatus, _ 
 		if planned := n.replicas.Planned(shard); planned != n.Name() && n.otherSitesAnswerFor(shard) {
 			s.MovingTo = planned
 		}
+		s.Wait = n.describeWait(&s, layout)
 		shards, lacksBytes = append(shards, s), lacksBytes+condition.LacksBytes
 	}
 	for i := range shards {
