@@ -32,7 +32,7 @@ The first draft took every plain deletion for a cut. The simulator's `TestFormat
 | `TestFormattingThatRacedIsKeptOrListed` | rounds | lost and unlisted | listed, though no word that is left lacks anything |
 | --- | --- | --- | --- |
 | before, 3,000 seeds | 12,000 | 1 | 185 (1.5%) |
-| after, 12,000 seeds | 47,998 | 0 | 2,229 (4.6%) |
+| after, 12,000 seeds | 47,998 | 0 | 1,984 (4.1%) |
 
 That test is unchanged, and allows 5%. Every raced deletion of formatted words now leaves an item to confirm.
 The test of a cut and a later paste wanted no item while the words were gone, and now wants exactly one, loose. What it wants after the paste is as before. The two new tests in `stories/raced_cuts_test.go` fail without the fix.
