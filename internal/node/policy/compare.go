@@ -2,6 +2,8 @@ package policy
 
 import (
 	"context"
+	"slices"
+	"strings"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/problem"
@@ -23,12 +25,13 @@ var (
 
 // answer is a peer's last answer to a comparison.
 type answer struct {
-	asked    time.Duration // since the list was opened
-	standing Standing
-	started  time.Time // its process, at the latest
-	origin   origin
-	lineage  *lineage // nil from an earlier build
-	isHeld   bool     // it is of another lineage, so only what shuts out was taken
+	asked              time.Duration // since the list was opened
+	standing           Standing
+	started            time.Time // its process, at the latest
+	origin             origin
+	lineage            *lineage // nil from an earlier build
+	isPartial, hasPage bool     // see setting_pages.go
+	isHeld             bool     // it is of another lineage, so only what shuts out was taken
 }
 
 // Complete reports whether the list has every record that was confirmed before this node started.
@@ -113,7 +116,9 @@ func (l *List) compare(hurried bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	asked := round{l.run, max(time.Since(l.opened), 1)}
-	for _, peer := range l.cluster().Peers {
+	peers := l.cluster().Peers
+	slices.SortFunc(peers, func(a, b Peer) int { return strings.Compare(a.Name, b.Name) })
+	for place, peer := range peers {
 		if !peer.Answering && !hurried {
 			continue
 		}
@@ -123,7 +128,7 @@ func (l *List) compare(hurried bool) {
 		} else if l.answers[peer.Name].isHeld {
 			covered = 0 // What was held back must be sent again.
 		}
-		l.config.Send(peer.Name, compareMessage(asked, known, covered))
+		l.config.Send(peer.Name, compareMessage(asked, known, l.settingsQueryFor(peer.Name, place, len(peers)), covered))
 	}
 }
 
@@ -133,30 +138,46 @@ type round struct {
 	asked time.Duration
 }
 
-func (l *List) hearCompare(from string, asked round, theirs summary, covered Stamp) {
+func (l *List) hearCompare(from string, asked round, theirs summary, settings settingsQuery, covered Stamp) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	records := l.lacking(theirs, covered)
-	if len(records) > longAnswer {
+	if l.readingFor[from] {
+		return
+	}
+	records, page, isPartial := l.lacking(theirs, settings, covered)
+	if len(records)+len(page) > longAnswer {
 		if time.Since(l.answeredAtLength[from]) < compareEvery {
 			return // The last is still on its way, and more would only slow it.
 		}
 		l.answeredAtLength[from] = time.Now()
 	}
 	l.answered[from] = time.Now()
-	l.config.Send(from, differenceMessage(asked, time.Since(l.opened), l.cluster().Standing, l.Stamp(), l.origin, l.lineage(), records))
+	answer := difference(asked, time.Since(l.opened), l.cluster().Standing, l.Stamp(), l.origin, l.lineage(), records)
+	if answer.Partial = isPartial; len(page) == 0 {
+		l.config.Send(from, differenceMessage(answer))
+		return
+	}
+	l.readingFor[from] = true
+	go l.sendWithSettings(from, answer, page)
 }
 
 // longAnswer is the records from which an answer to a comparison takes a link some time.
 const longAnswer = 1000
 
-// lacking returns every record that a peer may lack, and few others if it has been keeping up. The caller holds the lock.
-func (l *List) lacking(theirs summary, covered Stamp) []record {
-	added, known := l.growth.since(covered)
-	if known && len(added) <= l.records.countDifferingFrom(theirs) {
-		return added
+// lacking returns every record that a peer may lack, and few others if it has been keeping up.
+// Settings that must be read from the disk come as a page of checksums, which may be partial. The caller holds the lock.
+func (l *List) lacking(theirs summary, settings settingsQuery, covered Stamp) (records []record, page []uint64, isPartial bool) {
+	differing := l.records.countDifferingFrom(theirs)
+	if settings.sum != l.records.settings.sum {
+		differing += l.records.settings.count
 	}
-	return l.records.differingFrom(theirs)
+	for _, had := range []Stamp{theirs.stamp(settings.sum), covered} {
+		if added, known := l.growth.since(had); known && len(added) <= differing {
+			return added, nil, false
+		}
+	}
+	page, isPartial = l.records.settings.differingFrom(settings)
+	return l.records.differingFrom(theirs), page, isPartial
 }
 
 // vouchedFor names the peers whose lists may be current because of an answer from this node. The caller holds the lock.
@@ -178,6 +199,12 @@ func (l *List) hearDifference(from string, run uint64, a answer, theirs Stamp, r
 	if a.isHeld = l.takeFrom(a, records); run != l.run || a.asked <= l.adoptedAt {
 		return
 	}
+	if a.isPartial && !a.isHeld {
+		l.notePartial(from, a)
+		signal(l.toCompare)
+		return
+	}
+	delete(l.partsMoved, from)
 	l.gate.learn(from, theirs)
 	if a.asked > l.answers[from].asked {
 		l.answers[from] = a
@@ -212,7 +239,7 @@ const maxNews = 64
 // announce gives the list its new stamp. It first tells the other nodes what has made the difference,
 // so that they need not hold up the messages that follow. The caller holds the lock.
 func (l *List) announce(added []record) {
-	before, after := l.Stamp(), l.records.summary.stamp()
+	before, after := l.Stamp(), l.records.stamp()
 	if len(added) <= maxNews && !l.mayBeGivenUp { // News is taken without a look at its sender's lineage.
 		message := newsMessage(before, after, added)
 		for _, peer := range l.cluster().Peers {
