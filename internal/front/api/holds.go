@@ -2,9 +2,11 @@ package api
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/identity/access"
 	"quillmesh.dev/quillmesh/internal/identity/auth"
 	"quillmesh.dev/quillmesh/internal/ops/tokens"
 	"quillmesh.dev/quillmesh/internal/problem"
@@ -139,7 +141,7 @@ func (s *server) holds(c *call) error {
 		}
 		query.Holder = c.who.name()
 	}
-	page, err := tokens.HoldsOp.Do(&c.req, query)
+	page, err := c.visibleHolds(query)
 	if err != nil {
 		return err
 	}
@@ -148,4 +150,20 @@ func (s *server) holds(c *call) error {
 		answer.Holds = append(answer.Holds, listedHold{h.Doc, h.ID, h.Holder.Name, h.Holder.Credential, h.Handle, h.Tokens, h.Expires.UTC(), h.Day.UTC(), h.Model})
 	}
 	return c.reply(answer)
+}
+
+// visibleHolds asks again without the documents that a matter hides. To leave out their rows is not enough, since a page's cursor names its last.
+func (c *call) visibleHolds(query tokens.HoldQuery) (tokens.HoldPage, error) {
+	for {
+		page, err := tokens.HoldsOp.Do(&c.req, query)
+		excepted := len(query.Except)
+		for _, h := range page.Holds {
+			if c.who.decide(toAccount, h.Doc) != access.Allowed && !slices.Contains(query.Except, h.Doc) {
+				query.Except = append(query.Except, h.Doc)
+			}
+		}
+		if err != nil || len(query.Except) == excepted {
+			return page, err
+		}
+	}
 }
