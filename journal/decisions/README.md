@@ -156,6 +156,8 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 - [A load that can be believed](bench-load.md): open loop, with a record of every edit.
 - [Work that grew with the documents](grows-with-changes.md): checkpoints, erasures and the sweep now grow with the changes.
 - [Placing shards by their work](placing-by-work.md): why the first node filled first, a band of a tenth, and a handicap for slow machines.
+- [One writer for the watchers](one-writer.md): the feed writes for those who keep up, below TLS and without waiting; a pause of 4 ms.
+- [Overload with retries](overload-with-retries.md): refusals took the cores, and a flood passed for a stall.
 - [Send while syncing](speed-parallel-send.md): the two disks work in parallel.
 - [The beat](speed-beat.md): what no acknowledgement waits for is gathered for a few ms.
 - [Showing an edit after one trip](one-trip.md): rival copies of an ID are ordered by stamps; a shorter beat and pause.

@@ -6,7 +6,7 @@
 // There are four laws:
 //
 //   - A window holds what was lately acknowledged in a second, so the edits in it are answered in time, whatever they cost (window.go).
-//   - A gate refuses nothing while those who queue at it can still be answered in time. From then on it keeps its queue short
+//   - A gate refuses nothing while those who queue at it can still be answered in time, as their wait or their number shows. From then on it keeps its queue short
 //     by refusing the heaviest writers' edits, until it has had no need to for a while (gate.go).
 //   - Meanwhile its window narrows, so that edits wait less, but only as far as that costs no work.
 //   - An edit keeps no place while it waits for something else than what the gate guards (SetAside).

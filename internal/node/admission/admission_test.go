@@ -298,3 +298,27 @@ func TestGatesKeepNothingOnceTheirEditsHaveGone(t *testing.T) {
 		}
 	})
 }
+
+// Every queued edit keeps a goroutine and its memory. On one core, twenty thousand stopped all work.
+func TestAFloodIsShedBeforeItsQueueStopsTheNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const capacity, stopsAt = 8000, 15_000
+		m := newModel(1, capacity)
+		crowd := m.crowd(300, writer{Writer: Writer{Name: "agent"}, documents: 300, rate: 9 * capacity / 50, batch: 49})
+		for range 40 {
+			m.run(100 * time.Millisecond)
+			for _, s := range m.sites {
+				s.Gates.mu.Lock()
+				if s.capacity = capacity; len(s.loop.queue) > stopsAt {
+					s.capacity = 0
+				}
+				s.Gates.mu.Unlock()
+			}
+		}
+		if got := sum(crowd).acknowledged / 4; got < capacity*8/10 {
+			t.Errorf("%d edits a second were acknowledged, of %d", got, capacity)
+		}
+		m.finish()
+		time.Sleep(time.Minute)
+	})
+}

@@ -20,6 +20,8 @@ const (
 	prompt = 300 * time.Millisecond
 	// shedFor is how long after its last refusal a gate keeps its queue short. It outlasts a client's pause.
 	shedFor = 3 * time.Second
+	// A flood is floodTimes what a gate has lately passed, and has queued at least floodQueue edits. A site that takes over another's clients gets twice.
+	floodTimes, floodQueue = 3, 4 * burst
 )
 
 // kind is what differs between a loop's gate and a document's.
@@ -78,7 +80,7 @@ func (g *gate) isShedding(now time.Time) bool { return now.Before(g.shedUntil) }
 
 // tick ends an interval, and appends those that have lost their places in the queue.
 func (g *gate) tick(now time.Time, elapsed time.Duration, weights *weights, refused []refusal) []refusal {
-	if g.isOverloaded(now) {
+	if g.isOverloaded(now) || g.isFlooded(now) {
 		g.shedUntil = now.Add(shedFor)
 	}
 	copy(g.offered[1:], g.offered[:])
@@ -122,13 +124,26 @@ func (g *gate) tick(now time.Time, elapsed time.Duration, weights *weights, refu
 // isOverloaded reports whether edits are being done, and yet those in the queue would be answered too late. A stall is no overload.
 // Nor is a burst that has ended: to refuse the old edits gains nothing, unless new ones come quickly enough to take their turns.
 func (g *gate) isOverloaded(now time.Time) bool {
+	return g.latest.done > 0 && g.isOfferedMoreThan(g.ownRate) && g.hasQueuedFor(max(prompt, Patience-g.standing()), now)
+}
+
+// isFlooded tells an overload by the queue's length, before any edit is late. The edits that a flood would queue meanwhile
+// can by themselves stop all work, and it would then pass for a stall.
+func (g *gate) isFlooded(now time.Time) bool {
+	isTooLong := len(g.queue) > max(floodQueue, int(g.ownRate*Patience.Seconds()))
+	return isTooLong && g.isOfferedMoreThan(floodTimes*g.ownRate) && g.hasQueuedFor(prompt, now)
+}
+
+func (g *gate) isOfferedMoreThan(rate float64) bool {
 	offered := 0
 	for _, edits := range g.offered {
 		offered += edits
 	}
-	return g.latest.done > 0 && float64(offered) > g.ownRate*prompt.Seconds() && slices.ContainsFunc(g.queue, func(t *Ticket) bool {
-		return now.Sub(t.enteredAt) > max(prompt, Patience-g.standing())
-	})
+	return float64(offered) > rate*prompt.Seconds()
+}
+
+func (g *gate) hasQueuedFor(wait time.Duration, now time.Time) bool {
+	return slices.ContainsFunc(g.queue, func(t *Ticket) bool { return now.Sub(t.enteredAt) > wait })
 }
 
 // shortQueue is enough to keep the window full, and has room for more than the first edits of heavy writers who are new here.
