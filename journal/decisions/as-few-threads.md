@@ -34,11 +34,57 @@ Admission has one window and one set of weights for the node, as before, so a wr
 
 A step asked the pool's gate for the time through seven locked calls. That was 1.4% of a node's CPU at Peak, and all workers would meet there. Now a reading serves for 2 ms, or until the gate has news, and never while a day is about to end.
 
+## Figures
+
+**Firm has not yet been timed on a quiet machine,** so 25,000 edits/s within 25 ms and a ceiling of 50,000 are not shown, and the waits of 1 ms and half of that are reasoned.
+
+**With no core to spare.** Three nodes and Firm's load (`--scale 0.02 --rate 7000`) shared six cores of a crowded machine, in turn. These runs are noisy, and would hide a small harm.
+
+| | ack p50 | ack p99 | cores a node |
+| --- | --- | --- | --- |
+| one worker | 126, 128, 109 | 345, 390, 309 | 1.36-1.39 |
+| our first rule for spare cores | 140, 67, 72 | 609, 250, 249 | about 1.47 |
+| three workers, whatever the cores | 117, 68, 85 | 470, 209, 289 | 1.44-1.50 |
+
+So even forced workers did not double the tail, as fixed loops had. Today's rule gives such a node one worker.
+
+## A quiet node: cheaper cycles, and why not one thread
+
+In profiles of Peak with TLS, and of Firm on twelve machines, a step's fixed work is 6 to 8% of a node's CPU. It is spread over some twenty parts that each take 0.1 to 0.7%. We took the pieces that needed no change to the protocol's timing.
+Their shares are from those profiles. Each is below the noise of a timed run, and none was timed alone.
+
+| | share before |
+| --- | --- |
+| the pool's clock, read for each step | 1.0-1.4% |
+| counting a shard's texts twenty times a second | 0.7% |
+| looking through all 64 replicas four times in a cycle; now their times lie side by side, and only those that wrote or stopped are visited | under 0.5% |
+| a second system call to time each short merge | 0.35% |
+
+Skipping the parts that have no input would change when timers are seen, for about 4%. We did not try it. **The target of half the CPU at Peak is missed:** cycles cannot give it.
+
+**One thread for the loop, the links and the clients was not built.** A prototype runs connections as coroutines of the loop's own `epoll`, and had saved 19% on a busy machine.
+We timed it again on a quiet one of 32 cores: Peak with TLS, on 624dc21e with one writer for watchers, two runs each, in turn. The load program's CPU shows how fast the machine was in each run.
+
+| on the loop's thread | cores of the busiest node | over the load's | ack p50 | ack p99 |
+| --- | --- | --- | --- | --- |
+| only the loop | 1.28, 1.04 | 0.79, 0.78 | 5.0, 3.3 | 10.1, 5.6 |
+| and the links | 0.92, 0.99 | 0.75, 0.76 | 3.0, 3.4 | 5.1, 5.5 |
+| and the clients | 0.97, 0.97 | 0.71, 0.71 | 3.7, 3.6 | 6.2, 6.2 |
+
+The links save about 4%, and the clients 6% more, for a wait that is no shorter. The clients are also the unsafe part:
+
+- An edit's handler can block in many places: the audit log, a host that is starting, another node, a detour, a guarded edit's decision. On the one thread each stops the links, and so perhaps the very answer that it waits for. A watchdog frees it only after tens of milliseconds.
+- The handler finds its coroutine in its context, which detours pass to other goroutines. One of those that parked would corrupt the coroutine.
+- A long step would stop the reading of links, and so undo the independence of shards that the crew gives.
+
+It would pay to look again if plain edits get a path of their own that cannot block.
+
 ## How it is checked
 
 - The simulator runs the real `Loop` with cycles that take up to 30 ms, and with one, two or four at once, changing at random (`TestSeedsWithOverlappingCycles`, and its twin for node groups). Other seeds run as they did. It still takes each step at one instant.
 - The crew runs on virtual time, under the race detector. Its law is that every input, write, job and timer is seen to, whatever the timing and however the number of workers changes.
-- `verify` ran with faults under the race detector, with four workers forced and a wait of 0.2 ms. It found no race and no wrong answer.
+- `verify` ran with faults under the race detector, with four workers forced and a wait of 0.2 ms. It found no race and no wrong answer, in two runs, one with TLS and the extended faults. Under the detector both missed time limits, as one loop does.
+- Real nodes ran Firm under the detector with 1.5 MB for texts. One paused its other cycles over 3,300 times. There was no race, and every check passed.
 
 ## The failure that was left open
 
