@@ -6,6 +6,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/node/memory"
+	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 // Node is what the API reads of a node itself. All else is an operation.
@@ -15,7 +16,9 @@ type Node interface {
 	Name() string
 	Ready() bool
 	CaughtUp() bool
+	Starved() bool
 	Period() time.Duration
+	Format() wire.Format
 	Status(ctx context.Context) node.Status
 	Owner(doc string) node.Owner
 

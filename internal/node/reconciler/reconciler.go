@@ -16,6 +16,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/directory"
 	"quillmesh.dev/quillmesh/internal/node/placement"
+	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 const (
@@ -61,6 +62,7 @@ type Config struct {
 	Copies    placement.Set           // the shards that have data on the disk
 	States    [mesh.Shards]view.State // of those, as replica.StateOnDisk gives them
 	Log       *slog.Logger
+	Format    func() wire.Format // that is on; nil for the base
 	// Founding is called before a replica is let found its shard, and Founded once it has, before the table says so.
 	// Either may be nil.
 	Founding, Founded func()
@@ -98,7 +100,7 @@ func New[R Replica](config Config, env Environment[R]) *Reconciler[R] {
 	d, now := config.Directory, env.Now()
 	r := &Reconciler[R]{env: env, directory: d, site: d.Site(), startedAt: now, copies: config.Copies}
 	r.founding, r.founded = config.Founding, config.Founded
-	r.planner = newPlanner(d, now, d.Layout().Table.Founded|config.Copies == 0, r.learnersState)
+	r.planner = newPlanner(d, config.Format, now, d.Layout().Table.Founded|config.Copies == 0, r.learnersState)
 	r.events = eventLog{log: config.Log, directory: d}
 	r.plan.Store(new([mesh.Shards]string))
 	for shard, state := range config.States {
@@ -189,6 +191,9 @@ func (r *Reconciler[R]) Ready() bool { return r.ready.Load() }
 
 // Drain makes this node unwilling to host, or willing again, and reports whether that is a change.
 func (r *Reconciler[R]) Drain(drain bool) bool { return r.draining.Swap(drain) != drain }
+
+// SetLate says whether this node's edits wait for a core, or for their shards' steps. It is for the goroutine that calls Step.
+func (r *Reconciler[R]) SetLate(is bool) { r.planner.isLate = is }
 
 // Force is an operator's word that this site's missing nodes are gone for good, so their shards move without waiting.
 func (r *Reconciler[R]) Force() { r.forcedUntil.Store(int64(r.env.Now().Add(forceFor))) }
@@ -307,6 +312,7 @@ func (r *Reconciler[R]) currentCondition(shard mesh.Shard) *replica.Condition {
 // announce tells the others what this node is doing about moves. A replica that has left has been stopped by now.
 func (r *Reconciler[R]) announce() {
 	a := directory.Announcement{Leaving: r.planner.mover.Leaving, Watching: r.copies, Draining: r.draining.Load(), Failing: r.Failing()}
+	a.Late, a.Handicap = r.planner.isLate, r.planner.strain.Handicap
 	if !r.Ready() {
 		a.Watching = placement.All
 	}
