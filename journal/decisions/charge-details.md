@@ -11,10 +11,20 @@ Status: stands.
 - **An overrun is taken off as a row is read,** output first (`Counts.Between`). Three places shrink a debt, and none has to know of counts.
 - **The sums have the details from the first day.** A sum's key gains the matter and `for`, and its value the counts, only where there are any. Rows of format 12 keep their bytes, and nothing has to be added up again when bills come.
 
+**Cost.** Counted for each edit of Peak's mix, over three replicas, with format 13 on and off. Messages, steps and syncs are the same.
+
+| | bytes sent | bytes synced | allocations |
+| --- | --- | --- | --- |
+| without | 488 | 518 | 207.6 |
+| with | 499 | 535 | 213.1 |
+
+The recorded counts are taken in format 12, and so do not show this.
+
 ## What we did not do
 
 - **Take a declared charge's time from its edit,** which has one, and so add no byte to the log. Erasing redacts an edit's time, and a site that got only the redacted entry would have another row than the others.
 - **A level of sums by matter.** Spend by matter reads the sums by document, so its time follows the documents that spent. A month's bill will want that level.
+- **Widen every CSV file of spend.** Two of our own tests counted on where its lines end, so other programs do. Only one that is about matters or `for` has the new columns.
 - **Hold `Quillmesh-For` to the form of a sign-in name.** People write "Dana Whitfield". It may have 64 bytes, which is too few to be a clause that outlives an erasure.
 
 An edit that settles a reservation has the edit's time and matter, since its tokens are declared only then.

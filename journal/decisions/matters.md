@@ -44,9 +44,14 @@ Teams of eight, from 30,000 people, at the farthest site on standard links. Thre
 | one matter | | 87-91 | 1.06-1.11 | 1.10-1.11 |
 | as JSON records, like walls (a sketch, alone in its process) | 223 more | | 3.5 more | |
 | protobuf; members by number, in a map; IDs in a B-tree; each peer sends random pages | 35.6 more | 168-187 | 3.65-4.24 | 6.9-7.6 |
-| own codec, read in place; members by hash; IDs sorted only for a list; each peer sends its part (chosen) | 28.4 more | 159-164 | 1.65-1.89 | 3.4-4.1 |
+| own codec, read in place; members by hash; IDs sorted only for a list; each peer sends its part | 28.4 more | 159-164 | 1.65-1.89 | 3.4-4.1 |
+| the same; a page is taken 2,000 at a time, and a peer moves to the next part only when it has no more of its own (chosen) | 28.5 more | 162-170 | 1.61-1.93 | 2.7-3.0 |
 
 We guessed that protobuf would do. It made 50 allocations a record, and looking up eight members in a map missed the cache about as often: 2.8 s to open the list, against 0.77 s now.
+
+**The aim was under 50 MB more, and 3 s.** The heap meets it. Resident memory does not: the start reads 25 MB through the store's cache, and leaves garbage. With the least memory budget, whose cache is small, a node had 53 MB more after 21 s (one run). A blank node's peak is 280 MB more for a moment, or 150 MB with that budget. It misses the 3 s on a crowded machine now and then: 4.5 s in that run.
+
+A replaced change stays on the disk, and is read at every start: some 8 µs, and 40 bytes kept. So at about three changes of every matter the start would pass 3 s. We have not measured that. The way past is to forget the values of replaced changes, and keep their tags.
 
 Two lists that differ are mended by 2,048 buckets, whose checksums are sent only when the latest steps do not explain the difference. A node that lacks one setting is sent about fifty. One act stands for all of a maker's settings in the index of cutoffs.
 
