@@ -55,4 +55,6 @@ A replaced change stays on the disk, and is read at every start: some 8 µs, and
 
 Two lists that differ are mended by 2,048 buckets, whose checksums are sent only when the latest steps do not explain the difference. A node that lacks one setting is sent about fifty. One act stands for all of a maker's settings in the index of cutoffs.
 
+On the same three cores, 48 administrators' requests at a time made 1,689 matters in 16 s, while the third site was killed and came back. None was refused, and every node listed them all. One writer's edits beside that took 88 ms at the median and 143 at most, on a floor of 80 (one run).
+
 The flags `--restricted` and `import --matters` are off by default, since most matters are open and most imports are of one matter.

@@ -85,6 +85,11 @@ func TestARestrictedMatterReachesNoOutsiderByAnyRoute(t *testing.T) {
 		t.Errorf("the provider heard %+v", provider.Bill())
 	}
 	f.checkBackupHasMatter(n)
+	for _, at := range f.Nodes[:2] { // One of them passes each on to the other.
+		f.definitely(at, f.admin, "PUT /v1/docs/zzletter/budget", `{"limit":9}`, 200)
+		f.definitely(at, f.admin, "PUT /v1/docs/zzletter/legal-hold", "", 200)
+		f.definitely(at, f.admin, "DELETE /v1/docs/zzq.lease", "", 204)
+	}
 }
 
 func (f *firm) askEveryRoute(name, who string, hidden []string) {
