@@ -20,7 +20,7 @@ A **crew** of goroutines runs the cycles (`node/loop/crew.go`):
 
 | option | why not |
 | --- | --- |
-| Fixed loops, each with a run of the shards | They were built. A hot contract still slows the seventh of the shards that share its loop, and a quiet node wakes up to eight threads. |
+| Fixed loops, each with a run of the shards | They were built. A hot contract still slows the seven or more shards that share its loop, and a quiet node wakes up to eight threads. |
 | Fixed loops that one goroutine drives until it is busy | Our first plan. It needs a rule for handing over, one for handing back and one for moving a hot shard, and a window of admission for each loop. It reacts in the time that it takes to measure, which is too late for one long checkpoint. With one shard in each loop it is the design above. |
 | [Steps in parallel](node-loop-parallel.md) within a cycle | Each cycle waited for its slowest step. |
 | A goroutine for each shard | That was 0.1: a sync for every 1.2 edits. |
@@ -37,6 +37,7 @@ A step asked the pool's gate for the time through seven locked calls. That was 1
 ## Figures
 
 **Firm has not yet been timed on a quiet machine,** so 25,000 edits/s within 25 ms and a ceiling of 50,000 are not shown, and the waits of 1 ms and half of that are reasoned.
+Our one try, at `--scale 0.25`, gave no figure: all six runs, one of them with a single worker, passed the 70 s that we had allowed for making the documents, the load and the check. That a busy shard does not slow its neighbours is shown only on virtual time.
 
 **With no core to spare.** Three nodes and Firm's load (`--scale 0.02 --rate 7000`) shared six cores of a crowded machine, in turn. These runs are noisy, and would hide a small harm.
 
@@ -60,7 +61,7 @@ Their shares are from those profiles. Each is below the noise of a timed run, an
 | looking through all 64 replicas four times in a cycle; now their times lie side by side, and only those that wrote or stopped are visited | under 0.5% |
 | a second system call to time each short merge | 0.35% |
 
-Skipping the parts that have no input would change when timers are seen, for about 4%. We did not try it. **The target of half the CPU at Peak is missed:** cycles cannot give it.
+Skipping the parts that have no input would change when timers are seen, for perhaps 4% (reasoned). We did not try it. **The target of half the CPU at Peak is missed:** cycles cannot give it.
 
 **One thread for the loop, the links and the clients was not built.** A prototype runs connections as coroutines of the loop's own `epoll`, and had saved 19% on a busy machine.
 We timed it again on a quiet one of 32 cores: Peak with TLS, on 624dc21e with one writer for watchers, two runs each, in turn. The load program's CPU shows how fast the machine was in each run.
@@ -97,6 +98,6 @@ With several loops, `verify --seed 546514390` under the race detector, on a star
 | five | They are ready after 30 s. No answer is wrong. |
 | one | The same failure: a node is not ready after a minute. Its log has 113 lines of new views and 25 of retirements. They agree 29 s after the load ends. |
 
-With one worker of the new build on one core, the cluster did not even finish starting. The detector makes a node about ten times slower, so each then had about a thirtieth of a core.
+With one worker of the new build on one core, the cluster did not even finish starting. Each node then had a third of a core at most, and the detector makes it several times slower.
 All 64 shards change views at once, and some go without progress for longer than the 15 s after which a site is retired. A retired site must catch up and rejoin, which is more work. A node is ready only when all its shards serve at one moment.
 So the protocol's time limits assume some CPU, and nothing is lost without it. We read that mechanism from the logs, and did not time the single steps.
