@@ -136,6 +136,35 @@ func TestVersionsStayInMemoryWhileTheyAreUsed(t *testing.T) {
 	}
 }
 
+// It brings back every version, which here is more than the whole share.
+func TestABaseThatHasJustLeftMemoryPushesNoTextOut(t *testing.T) {
+	t.Parallel()
+	const docs = 3
+	r := newSteadyRig(t, docs, docs*steadyMemory, 2*time.Minute)
+	r.rounds(50)
+	bases := []mesh.Vector{r.Get(r.docs[0]).version, r.Get(r.docs[1]).version}
+	r.rounds(6)
+	for i, use := range []func(doc string, base mesh.Vector){
+		func(doc string, base mesh.Vector) { r.textAt(doc, base) },
+		func(doc string, base mesh.Vector) { // as from another site
+			e := r.edit(doc, "late:1", text.Patch{Insert: "late"})
+			e.Base = base
+			r.Apply(r.Get(doc), e, nil, r)
+			r.settle()
+		},
+	} {
+		d := r.Get(r.docs[i])
+		wasCold := d.text.IsCold(bases[i])
+		use(d.name, bases[i])
+		if !wasCold || r.InMemory() != docs || d.text.Version() != d.version || r.node.jobs.Used() != 0 {
+			t.Errorf("use %d: it was cold: %v; %d texts are in memory, and jobs have %d bytes", i, wasCold, r.InMemory(), r.node.jobs.Used())
+		}
+		r.rounds(8)
+		bases[1] = r.Get(r.docs[1]).version
+		r.rounds(6)
+	}
+}
+
 // The law: a Set that shelves, saves, evicts and restarts at any moments gives the answers of one that keeps every version in memory.
 func TestShelvedVersionsGiveTheSameAnswers(t *testing.T) {
 	t.Parallel()
