@@ -34,6 +34,7 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 - [Giving memory back](flat-memory.md): what a burst left behind, and checkpoints that nobody feels.
 - [Old versions stay encoded](text-archive.md): a short document with a long history keeps a snapshot and a log, and decodes them when an old version is needed.
 - [Old versions stay on the disk](shelved-versions.md): when memory is short they lie in chunks of the image, and the contract's window is kept.
+- [Conflicts' details on the disk](details-on-disk.md): not built. What it would gain, and what stands in its way.
 - [Lighter scenes and quicker images](lighter-images.md): a seventh off Peak's heap, and a fifth off the engine's time.
 
 ## Reviewing, history and Word
