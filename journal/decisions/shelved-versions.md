@@ -47,6 +47,12 @@ One such document by itself, on virtual time, after 20,000 edits. With every ver
 
 A sweep or an image reads the whole text, so each must free a quarter of its weight. Above seven eighths of the share a tenth is enough. The level still rises slowly here, since this load's texts grow: two who replace the same words leave both wordings.
 
+Three such documents without conflicts ran for eight hours of virtual time, and 360,000 edits each, in 280 KB each. No text left memory, and each half hour's highest level was between 205 and 212 KB.
+By then the window was full, an image was 14 to 16 MB in about 20 chunks, and the oldest base took 1.0 s. All work on the text took about 40 µs an edit at first, and 120 with a full window, on crowded cores: **snapshots then cost more than the merging.**
+
+With one node of 0.3.1 beside two of this build, that node was wiped and refilled from shelved images. All three gave the same old version, merged an edit on it alike, and listed the same conflicts.
+`check/residue` found a deleted phrase in the store before its document was erased, and not after.
+
 ## Wrong guesses
 
 - **"Authors that nothing uses stay in the table."** They do not: a name has always gone with its last stored character. They were kept by deleted text in the window, and they were heavy. Two maps of names were 45 MB of 219.
@@ -55,6 +61,8 @@ A sweep or an image reads the whole text, so each must free a quarter of its wei
 - **The first images all fell due together.** They ran as jobs without a limit, each with compressors of its own, and the node stood still for 8 s. They now share the cores and the compressors.
   Snapshots fall due together too, so an image does without one while others have the memory, until it is overdue.
 - **An image could be begun before the text had heard of the last,** and so drop chunks that the text went on to name. We found that by reading. Freezing a text now takes up the last image first.
+  Likewise a text that was loaded while an image was being written named chunks of the one before. It was then fetched again, with no wrong answer. A load now waits for the image.
+- **A base that had only just left memory pushed other texts out,** since all versions come back together, and counted until a sweep had passed. The job that decodes them now purges too, and takes its memory from the jobs' share.
 
 ## Options that were not built
 
@@ -62,7 +70,7 @@ A sweep or an image reads the whole text, so each must free a quarter of its wei
 | --- | --- |
 | Replay old versions from the history's segments, which are on the disk anyway | A site that has just had a snapshot lacks them, and history can be lost or expire. An edit on an old base from another site could then not be merged. |
 | Keep whole images, and purge only in memory | Each image would decode and write the whole window. |
-| No snapshots: an old short image, and a replay of all since | It saves about 19 µs an edit, but an old base would wait 3 to 5 s. |
+| No snapshots: an old short image, and a replay of all since | It saves 19 to 80 µs an edit, but an old base would wait 3 to 5 s. |
 | A snapshot whenever the log is an eighth of the window, as before | Every edit is then merged twice from the start. Now that begins after about 40,000 edits. |
 
 ## What it costs
@@ -70,6 +78,7 @@ A sweep or an image reads the whole text, so each must free a quarter of its wei
 - An old base or an old read waits for the snapshot to be decoded and the log merged: 10 to 17 µs for each edit since the snapshot, and about a second at most. A document that would weigh over 128 MB whole is not shelved.
 - **An image writes what has changed, and the recent text.** A byte of the log is written again only when its chunk grows by half. A snapshot costs the whole window, once in 30,000 to 55,000 edits.
 - A load still reads every chunk, for the checksum, though it keeps none.
+- If many documents get old bases at once, as when a site's clients retry after an outage with memory full, each pays that second, and they queue. That time is charged to no writer.
 - Damage to a shelved chunk has the text fetched from another site, even if it is in memory.
 - A reader who began before a text was unloaded can find its chunks gone, and gets 503. One who began before a new snapshot keeps their bytes.
 - The history's index decodes the old versions when it is behind them, and so waits until it lacks an eighth of the whole window.

@@ -261,6 +261,32 @@ func TestDamageToShelvedVersionsHasTheTextFetchedAgain(t *testing.T) {
 	}
 }
 
+func TestATextIsNotLoadedFromAnImageThatIsBeingReplaced(t *testing.T) {
+	t.Parallel()
+	r := newSteadyRig(t, 3, 3*steadyMemory, 2*time.Minute)
+	doc := r.docs[0]
+	r.round()
+	d := r.Get(doc)
+	old, want := d.version, r.read(doc)
+	for range 4 { // In some of these, the image joins chunks of the log.
+		r.rounds(9)
+		for range 300 {
+			r.apply(doc, fmt.Sprint("w:", r.applied[0]), text.Patch{Delete: 4, Insert: "word"})
+			r.MergeInline()
+		}
+		d.needsImage = true
+		r.StartJobs()
+		r.unload(d) // as for a backlog
+		r.Text(d, d.version)
+		r.StartJobs()
+		r.settle()
+		r.save()
+		if r.textAt(doc, old) != want || d.gap != nil {
+			t.Fatalf("the old version cannot be read: the gap is %+v", d.gap)
+		}
+	}
+}
+
 func TestShelvedWordsLeaveTheDiskWithTheirVersions(t *testing.T) {
 	t.Parallel()
 	r := newSteadyRig(t, 3, 3*steadyMemory, 2*time.Minute)
