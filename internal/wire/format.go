@@ -31,6 +31,10 @@ const (
 	Extensions
 	// ChosenPlaces is the mark on an object's place that wins over a concurrent move of its former words.
 	ChosenPlaces
+	// ChargeDetails are a charge's time, matter and counts, in its op and in the sums of the ledger.
+	ChargeDetails
+	// Matters are the settings in the policy list, and the shares that let someone suggest.
+	Matters
 	// ClosedDaysApart is a checkpoint whose closed days of the pool's draws are in rows of their own.
 	ClosedDaysApart
 	// PlacesByLoad is the plan by which a busy site evens out its nodes' work. It stores nothing, but neighbours must plan alike.
@@ -47,6 +51,8 @@ var features = map[Feature]struct {
 	Extensions:   {"a new field of a stored record", 13},
 	ChosenPlaces: {"a place that outlasts a concurrent move", 13},
 
+	ChargeDetails:   {"saying whom a model call is for", 13},
+	Matters:         {"a matter, a refiling or a share that lets someone suggest", 13},
 	ClosedDaysApart: {"a checkpoint that writes each closed day once", 13},
 	PlacesByLoad:    {"placing shards by their load", 13},
 }

@@ -21,18 +21,11 @@ func (l *List) Hear(from string, message []byte) {
 	case *pb.PolicyMessage_Compare_:
 		var theirs summary
 		if copy(theirs[:], kind.Compare.Summary) == len(theirs) {
-			l.hearCompare(from, round{kind.Compare.Run, time.Duration(kind.Compare.Asked)}, theirs, Stamp(kind.Compare.Covered))
+			settings := settingsQuery{kind.Compare.Settings, kind.Compare.SettingBuckets, kind.Compare.Whole, kind.Compare.Part, kind.Compare.Parts}
+			l.hearCompare(from, round{kind.Compare.Run, time.Duration(kind.Compare.Asked)}, theirs, settings, Stamp(kind.Compare.Covered))
 		}
 	case *pb.PolicyMessage_Difference_:
-		d := kind.Difference
-		records, err := l.readAll(d.Records)
-		if err == nil {
-			a := answer{
-				asked: time.Duration(d.Asked), started: time.Now().Add(-time.Duration(d.Running)),
-				standing: decodeStanding(d.Standing), origin: origin(d.Origin), lineage: decodeLineage(d.Lineage),
-			}
-			l.hearDifference(from, d.Run, a, Stamp(d.Stamp), records)
-		}
+		l.readDifference(from, kind.Difference)
 	case *pb.PolicyMessage_News_:
 		records, err := l.readAll(kind.News.Records)
 		if err == nil {
@@ -56,19 +49,41 @@ func (l *List) Hear(from string, message []byte) {
 	}
 }
 
-func compareMessage(r round, ours summary, covered Stamp) []byte {
+func (l *List) readDifference(from string, d *pb.PolicyMessage_Difference) {
+	a := answer{
+		asked: time.Duration(d.Asked), started: time.Now().Add(-time.Duration(d.Running)), isPartial: d.Partial, hasPage: len(d.Settings) > 0,
+		standing: decodeStanding(d.Standing), origin: origin(d.Origin), lineage: decodeLineage(d.Lineage),
+	}
+	settings, err := unpackSettings(d.Settings)
+	if err == nil && a.isPartial {
+		settings, err = nil, l.takePage(a, settings)
+	}
+	if err != nil {
+		return
+	}
+	if records, err := l.readAll(append(d.Records, settings...)); err == nil {
+		l.hearDifference(from, d.Run, a, Stamp(d.Stamp), records)
+	}
+}
+
+func compareMessage(r round, ours summary, settings settingsQuery, covered Stamp) []byte {
 	compare := &pb.PolicyMessage_Compare{Run: r.run, Asked: int64(r.asked), Summary: ours[:], Covered: uint64(covered)}
+	compare.Settings, compare.SettingBuckets, compare.Whole = settings.sum, settings.buckets, settings.whole
+	compare.Part, compare.Parts = settings.part, settings.parts
 	return pb.Encode(&pb.PolicyMessage{Kind: &pb.PolicyMessage_Compare_{Compare: compare}})
 }
 
-func differenceMessage(r round, running time.Duration, standing Standing, stamp Stamp, o origin, own *lineage, records []record) []byte {
-	difference := &pb.PolicyMessage_Difference{
+func difference(r round, running time.Duration, standing Standing, stamp Stamp, o origin, own *lineage, records []record) *pb.PolicyMessage_Difference {
+	return &pb.PolicyMessage_Difference{
 		Run: r.run, Asked: int64(r.asked), Running: int64(running), Standing: standing.encode(), Stamp: uint64(stamp), Records: encodeRecords(records),
 		Origin: string(o), Lineage: &pb.PolicyMessage_Lineage{
 			Restores: own.restores, Used: own.used, Complete: own.complete,
 			GivenUpShares: uint32(own.givenUp.Shares), GivenUpLifts: uint32(own.givenUp.Lifts),
 		},
 	}
+}
+
+func differenceMessage(difference *pb.PolicyMessage_Difference) []byte {
 	return pb.Encode(&pb.PolicyMessage{Kind: &pb.PolicyMessage_Difference_{Difference: difference}})
 }
 
@@ -133,6 +148,9 @@ func (l *List) read(encoded []byte) (record, error) {
 }
 
 func (l *List) find(encoded []byte) (record, bool) {
+	if isSetting(encoded) {
+		return record{}, false // The list does not keep it.
+	}
 	d := sha256.Sum256(encoded)
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -140,6 +158,7 @@ func (l *List) find(encoded []byte) (record, bool) {
 }
 
 func (l *List) readAll(encoded [][]byte) (records []record, err error) {
+	records = make([]record, 0, len(encoded))
 	for _, data := range encoded {
 		r, err := l.read(data)
 		if err != nil {
