@@ -53,6 +53,13 @@ By then the window was full, an image was 14 to 16 MB in about 20 chunks, and th
 With one node of 0.3.1 beside two of this build, that node was wiped and refilled from shelved images. All three gave the same old version, merged an edit on it alike, and listed the same conflicts.
 `check/residue` found a deleted phrase in the store before its document was erased, and not after.
 
+## The rest of the node is not flat
+
+A fifth of that load, with `--memory 256MiB`, ran for 14 minutes on four crowded cores. The texts stayed between 42 and 49 MB of 55 from the fourth minute on, and 23 old versions read as they had, in 50 to 1,500 ms.
+**But after five minutes the rate fell from 2,500 edits/s to about 800.** Tests had begun on the same cores, and the collector was taking half of the node's time, with 138 MB live.
+Of that, 19 MB were the pool's draws, which get rows for each new writer and keep them for days. Slow answers also made more conflicts, whose scenes had 19 MB. An earlier run, at 430 MiB and twice the load, fell likewise, and was not profiled.
+The whole load has five times the writers. So its draws should take over 200 MB in 30 minutes, and **that run has not been made.**
+
 ## Wrong guesses
 
 - **"Authors that nothing uses stay in the table."** They do not: a name has always gone with its last stored character. They were kept by deleted text in the window, and they were heavy. Two maps of names were 45 MB of 219.
