@@ -22,6 +22,8 @@ These are worked out from Firm's names and Zipf's law, for four nodes, by `TestA
 | 10,000; 50,000 | 1.29 (1) | 1.10 (1) |
 | 10,000; 100,000 | 1.18 (4) | 1.10 (1) |
 
+On real processes, with two nodes a site and 11,000 edits/s in one document, seven quiet shards left its node in one step, and no more followed in that run of 25 s. Every check passed. The handicap has run only in the simulator.
+
 **A slow machine** takes a handicap (`placement.Strain`). A node is late if its timers are, or if its edits wait 5 ms for a step. After 15 s of that, its shards count for a quarter more.
 It does so only while a neighbour is on time and no move is under way. A copy makes a node late too, and when all are late a move only adds work.
 
