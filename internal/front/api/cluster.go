@@ -21,10 +21,17 @@ func (s *server) healthz(c *call) error {
 	return nil
 }
 
+var promptParameter = parameter{"prompt", "boolean", "and only while it hears another site, and passes nothing on for a slow disk. A client whose request is overdue asks this, to choose between waiting and another node"}
+
+var errNotPrompt = problem.New(problem.Behind, "this node has heard no other site just now, or its disk is slow: ask another")
+
 func (s *server) readyz(c *call) error {
 	q, ready := c.query(), s.node.Ready()
 	if q.flag(localParameter.name) {
-		ready = ready && s.node.CaughtUp()
+		ready = ready && s.node.KeepsUp()
+	}
+	if q.flag(promptParameter.name) && ready && !s.node.IsPrompt() {
+		return errNotPrompt
 	}
 	if q.err != nil {
 		return q.err
@@ -111,6 +118,8 @@ type clusterAnswer struct {
 	Sites      []siteSummary `json:"sites"`
 
 	WaitingShards int `json:"waiting_shards,omitzero" jsonschema:"how many of the 64 shards take no edits at this site"`
+	// WritesWait is absent unless they do.
+	WritesWait *node.WritesWait `json:"writes_wait,omitempty" jsonschema:"present while some shards take no edits here, even through another site"`
 }
 
 type siteSummary struct {
@@ -132,7 +141,8 @@ type nodeSummary struct {
 
 func (s *server) cluster(c *call) error {
 	status := s.statusOfNode(c.r.Context())
-	answer := clusterAnswer{Site: status.Site, Node: status.Node, Ready: status.Ready, Backfilled: status.Backfilled, Waiting: status.Waiting, Clocks: status.Clocks}
+	answer := clusterAnswer{Site: status.Site, Node: status.Node, Ready: status.Ready, Backfilled: status.Backfilled, Waiting: status.Waiting, Clocks: status.Clocks,
+		WritesWait: status.WritesWait}
 	for _, site := range status.Sites {
 		answer.Sites = append(answer.Sites, summarise(status, site))
 	}
