@@ -18,7 +18,7 @@ type ClockCache struct{ last atomic.Pointer[clockReading] }
 
 type clockReading struct {
 	Clock
-	wall  time.Time
+	wall    time.Time
 	changes uint64
 }
 
