@@ -84,6 +84,9 @@ type Config struct {
 	Random    func() uint64
 	Fail      func(error) // is told of a disk that cannot be read
 
+	// RefiledIn gives the matter of a document that has been refiled, and otherwise "". It must be quick, and may be nil.
+	RefiledIn func(doc string) string
+
 	LoggedPayloads func() map[chunk.ID]bool // as for history.Config
 
 	Patience     time.Duration // of a request
@@ -115,6 +118,7 @@ type Service struct {
 	pool         pool.Inputs // of this cycle, with its clocks
 	earliestWall time.Time   // by which history expires
 	stampMS      int64       // the time of this cycle's edits
+	lastDetails  lastDetails
 	out          Output
 
 	submitted  []*call
@@ -161,7 +165,8 @@ type call struct {
 	freshAt mesh.Instant  // of atLeast, for a History
 	checked *mesh.Vector  // the version whose races a read waits for
 
-	planning planning // of an edit
+	planning planning          // of an edit
+	inquiry  *document.Inquiry // of an edit that came while its text was being merged
 }
 
 var (
@@ -256,7 +261,7 @@ func (s *Service) Serve(tick bool) {
 		s.expireAwaited(false)
 	}
 	if tick || s.woken || writable != s.couldWrite || s.changed && len(s.waiting) <= eagerRetries {
-		s.retry()
+		s.retry(tick)
 	}
 	s.couldWrite = writable
 	for _, c := range s.submitted {
@@ -270,7 +275,7 @@ func (s *Service) Serve(tick bool) {
 	clear(s.submitted)
 	s.submitted = s.submitted[:0]
 	if s.steerSoon && writable && s.steer() {
-		s.retry()
+		s.retry(false)
 	}
 	s.decide(tick)
 	s.checkRaces()
@@ -297,11 +302,15 @@ func (s *Service) noteServing() {
 	s.serving = serving
 }
 
-func (s *Service) retry() {
+func (s *Service) retry(tick bool) {
 	waiting := s.waiting
 	s.waiting, s.unpaid, s.changed, s.woken = nil, s.unpaid[:0], false, false
 	for _, c := range waiting {
-		s.try(c)
+		if c.inquiry.IsOpen() && !tick {
+			s.waiting = append(s.waiting, c)
+		} else {
+			s.try(c)
+		}
 	}
 }
 

@@ -91,12 +91,15 @@ class Nodes:
         query: dict[str, Any],
         body: dict[str, Any],
         overdue_seconds: float = OVERDUE_SECONDS,
+        headers: dict[str, str] | None = None,
     ) -> Iterator[httpx.Response]:
         """Sends one request, without the fields that are None, and gives a successful answer unread."""
         content = json.dumps(_given(body), ensure_ascii=False, separators=(",", ":")).encode() if body else b""
         to_send = len(content) / SLOWEST_BYTES_PER_SECOND
         timeout = PATIENCE_SECONDS + to_send
-        sending = self._http.stream(method, node + path, params=_given(query), content=content, timeout=timeout)
+        sending = self._http.stream(
+            method, node + path, params=_given(query), content=content, headers=headers, timeout=timeout
+        )
         with ExitStack() as request:
             if len(self) == 1:
                 response = request.enter_context(sending)
@@ -110,8 +113,16 @@ class Nodes:
             self._lookout.heard(node)
             yield response
 
-    def send(self, method: str, node: str, path: str, query: dict[str, Any], body: dict[str, Any]) -> object:
-        with self.open(method, node, path, query, body) as response:
+    def send(
+        self,
+        method: str,
+        node: str,
+        path: str,
+        query: dict[str, Any],
+        body: dict[str, Any],
+        headers: dict[str, str] | None = None,
+    ) -> object:
+        with self.open(method, node, path, query, body, headers=headers) as response:
             content = response.read()
             return None if response.status_code == 204 else json.loads(content)
 
