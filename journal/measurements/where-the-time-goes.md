@@ -79,3 +79,8 @@ So, in order: several loops; cheaper steps; one writer for watchers; and shards 
 
 Two of the six load machines passed every check. The other four did not finish theirs. Each holds 15,000 watches, and at 100,000 edits/s it had been allowed 9,000 connections more, on machines with 20,000 descriptors.
 The one that ended could not open sockets for its final reads. So the last column is partly the load's own limit. The rates of the three that did not end are from their progress lines. Use three or more load machines a site.
+
+## The second run
+
+**The question.** With several workers, one writer for watchers and shards placed by load, what is the table now? And, since commits are gathered in a new way, does a loss of power at every machine still keep every acknowledged edit?
+Only separate machines drop what was not synced. The cluster is the same, with three load machines at each site, so that none runs out of descriptors.
