@@ -2,9 +2,12 @@ package node
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/directory"
+	"quillmesh.dev/quillmesh/internal/node/liveness"
 	"quillmesh.dev/quillmesh/internal/node/placement"
 	"quillmesh.dev/quillmesh/internal/node/reconciler"
 )
@@ -32,6 +35,21 @@ func (n *Runtime) Ready() bool {
 		return n.CaughtUp() && n.weaned.Load()
 	}
 	return n.CaughtUp() || n.isWorking() && n.mayPassOn(placement.All)
+}
+
+// IsPrompt reports whether this node is as good as any other for a client whose request is overdue.
+func (n *Runtime) IsPrompt() bool { return n.isInTouch() && !n.isAnyBypassed() }
+
+// isInTouch reports whether another site has answered just now. It is far quicker than any grade, since it only helps a client to choose a node.
+func (n *Runtime) isInTouch() bool {
+	within := directory.LateAfter + directory.ProbeEvery
+	if n.Hosted() == 0 {
+		within = liveness.SlowAfter // It probes the other sites less often.
+	}
+	now := n.clock.Now()
+	return slices.ContainsFunc(n.directory.Peers(), func(c *directory.Peer) bool {
+		return c.Site != n.site && c.HasAnswered() && now.Sub(c.HeardAt()) < within
+	})
 }
 
 // mayPassOn reports whether each of some shards is known to be at work at another site.
@@ -73,7 +91,7 @@ func (n *Runtime) serving(shards []ShardStatus) Serving {
 
 // hasHostElsewhere asks less of a shard that this node does not probe.
 func (n *Runtime) hasHostElsewhere(shard mesh.Shard) bool {
-	if !n.replicas.Ready() || n.Hosted().Has(shard) {
+	if host := n.Neighbour(shard); !n.replicas.Ready() || n.Hosted().Has(shard) || host != nil && host.Down(n.clock.Now()) {
 		return n.mayPassOn(about(shard).Shards)
 	}
 	return n.otherSitesAnswerFor(shard)

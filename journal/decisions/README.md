@@ -34,6 +34,7 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 - [Giving memory back](flat-memory.md): what a burst left behind, and checkpoints that nobody feels.
 - [Old versions stay encoded](text-archive.md): a short document with a long history keeps a snapshot and a log, and decodes them when an old version is needed.
 - [Old versions stay on the disk](shelved-versions.md): when memory is short they lie in chunks of the image, and the contract's window is kept.
+- [Conflicts' details on the disk](details-on-disk.md): not built. What it would gain, and what stands in its way.
 - [One busy document](one-busy-document.md): jobs that follow one another and answer for the text, an index on several cores, and the hot clause that is now the limit.
 - [Lighter scenes and quicker images](lighter-images.md): a seventh off Peak's heap, and a fifth off the engine's time.
 
@@ -89,6 +90,9 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 ## Disks, links and nodes
 
 - [Turning a format on](format-gate.md): a roll call, a stamp on the store and a label on every message.
+- [A slow disk stands aside](slow-disks.md): its requests go elsewhere in half a second, and its site is not retired for it.
+- [The cost of an override](cost-of-an-override.md): when `status` may call one free.
+- [Stopping a node beside a retired site](beside-a-retired-site.md): it stays to attest; why a seal proves too little, and the four rules that a handoff would need.
 - [Rolling restarts](rolling-restarts.md): a stop hands its shards over, and requests wait for them and follow them.
 - [Formats that can grow](formats-that-grow.md): protobuf for control records, what it costs, and a rolling upgrade to a second build.
 - [Format 13](format-13.md): extensions that cost nothing while empty, kinds that name their format, and an upgrade from the real release.
@@ -126,6 +130,7 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 
 ## What clients meet
 
+- [Silent nodes](silent-nodes.md): a client leaves one only for a node that has just proved quicker.
 - [An edit's way through HTTP](api-edit-path.md): a strict parser, and bounded memory for slow clients.
   **Partly replaced:** its fixed memory for bodies, by [a share of the budget](containment.md).
 - [Agents' tools](api-agents-tools.md): searches used to share the next copy of the text; a replace must name its base.
@@ -157,6 +162,8 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 - [A load that can be believed](bench-load.md): open loop, with a record of every edit.
 - [Work that grew with the documents](grows-with-changes.md): checkpoints, erasures and the sweep now grow with the changes.
 - [Placing shards by their work](placing-by-work.md): why the first node filled first, a band of a tenth, and a handicap for slow machines.
+- [One writer for the watchers](one-writer.md): the feed writes for those who keep up, below TLS and without waiting; a pause of 4 ms.
+- [Overload with retries](overload-with-retries.md): refusals took the cores, and a flood passed for a stall.
 - [Send while syncing](speed-parallel-send.md): the two disks work in parallel.
 - [The beat](speed-beat.md): what no acknowledgement waits for is gathered for a few ms.
 - [Showing an edit after one trip](one-trip.md): rival copies of an ID are ordered by stamps; a shorter beat and pause.

@@ -136,6 +136,35 @@ func TestVersionsStayInMemoryWhileTheyAreUsed(t *testing.T) {
 	}
 }
 
+// It brings back every version, which here is more than the whole share.
+func TestABaseThatHasJustLeftMemoryPushesNoTextOut(t *testing.T) {
+	t.Parallel()
+	const docs = 3
+	r := newSteadyRig(t, docs, docs*steadyMemory, 2*time.Minute)
+	r.rounds(50)
+	bases := []mesh.Vector{r.Get(r.docs[0]).version, r.Get(r.docs[1]).version}
+	r.rounds(6)
+	for i, use := range []func(doc string, base mesh.Vector){
+		func(doc string, base mesh.Vector) { r.textAt(doc, base) },
+		func(doc string, base mesh.Vector) { // as from another site
+			e := r.edit(doc, "late:1", text.Patch{Insert: "late"})
+			e.Base = base
+			r.Apply(r.Get(doc), e, nil, r)
+			r.settle()
+		},
+	} {
+		d := r.Get(r.docs[i])
+		wasCold := d.text.IsCold(bases[i])
+		use(d.name, bases[i])
+		if !wasCold || r.InMemory() != docs || d.text.Version() != d.version || r.node.jobs.Used() != 0 {
+			t.Errorf("use %d: it was cold: %v; %d texts are in memory, and jobs have %d bytes", i, wasCold, r.InMemory(), r.node.jobs.Used())
+		}
+		r.rounds(8)
+		bases[1] = r.Get(r.docs[1]).version
+		r.rounds(6)
+	}
+}
+
 // The law: a Set that shelves, saves, evicts and restarts at any moments gives the answers of one that keeps every version in memory.
 func TestShelvedVersionsGiveTheSameAnswers(t *testing.T) {
 	t.Parallel()
@@ -228,6 +257,32 @@ func TestDamageToShelvedVersionsHasTheTextFetchedAgain(t *testing.T) {
 		}
 		if put(whole); !r.TextArrived(doc, manifest) || r.textAt(doc, old) != want {
 			t.Errorf("found by %s: the old version does not read as it did", foundBy)
+		}
+	}
+}
+
+func TestATextIsNotLoadedFromAnImageThatIsBeingReplaced(t *testing.T) {
+	t.Parallel()
+	r := newSteadyRig(t, 3, 3*steadyMemory, 2*time.Minute)
+	doc := r.docs[0]
+	r.round()
+	d := r.Get(doc)
+	old, want := d.version, r.read(doc)
+	for range 4 { // In some of these, the image joins chunks of the log.
+		r.rounds(9)
+		for range 300 {
+			r.apply(doc, fmt.Sprint("w:", r.applied[0]), text.Patch{Delete: 4, Insert: "word"})
+			r.MergeInline()
+		}
+		d.needsImage = true
+		r.StartJobs()
+		r.unload(d) // as for a backlog
+		r.Text(d, d.version)
+		r.StartJobs()
+		r.settle()
+		r.save()
+		if r.textAt(doc, old) != want || d.gap != nil {
+			t.Fatalf("the old version cannot be read: the gap is %+v", d.gap)
 		}
 	}
 }

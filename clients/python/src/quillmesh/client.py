@@ -131,7 +131,7 @@ class Client(Calls):
         suffix = {"openai": "/openai/v1", "anthropic": "/anthropic"}[provider]
 
         def probe(node: str) -> str:
-            self._nodes.send("GET", node + path, {"to": 0, "fresh": True}, {})
+            self._nodes.send("GET", node, path, {"to": 0, "fresh": True}, {})
             return node + path + suffix
 
         return self._nodes.retry(probe, self._timeout)
@@ -149,7 +149,7 @@ class Client(Calls):
 
         def version(node: str) -> str:
             try:
-                with self._nodes.open("GET", node + path, {"fresh": True}, {}) as response:
+                with self._nodes.open("GET", node, path, {"fresh": True}, {}) as response:
                     return response.headers["ETag"]
             except Refused as refusal:
                 if refusal.code != "no_such_matter":
@@ -157,7 +157,7 @@ class Client(Calls):
                 return '"0"'
 
         fence = {"If-Match": self._nodes.retry(version, self._timeout), "Idempotency-Key": secrets.token_hex(16)}
-        answer = self._nodes.retry(lambda node: self._nodes.send("PUT", node + path, {}, body, fence), self._timeout)
+        answer = self._nodes.retry(lambda node: self._nodes.send("PUT", node, path, {}, body, fence), self._timeout)
         return cast(WaitingAnswer, answer)
 
     @cached_property
@@ -184,7 +184,7 @@ class Client(Calls):
         doc = path.get("doc", "")
 
         def attempt(node: str) -> object:
-            answer = self._nodes.send(method, node + target, query, body)
+            answer = self._nodes.send(method, node, target, query, body)
             if method != "GET":
                 self._written.add(doc)
             if isinstance(answer, dict) and "duplicate" in answer:  # It is an acknowledgement.
