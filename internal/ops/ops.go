@@ -6,12 +6,15 @@
 package ops
 
 import (
+	"slices"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/ops/admin"
 	"quillmesh.dev/quillmesh/internal/ops/dispatch"
 	"quillmesh.dev/quillmesh/internal/ops/docs"
+	"quillmesh.dev/quillmesh/internal/ops/follow"
 	"quillmesh.dev/quillmesh/internal/ops/heavy"
 	"quillmesh.dev/quillmesh/internal/ops/past"
 	"quillmesh.dev/quillmesh/internal/ops/reviews"
@@ -28,6 +31,7 @@ type Service struct {
 
 	Docs    *docs.Ops
 	Watch   *watch.Ops
+	Follow  *follow.Ops
 	Reviews *reviews.Ops
 	Past    *past.Ops
 	Sheets  *sheets.Ops
@@ -42,7 +46,7 @@ func Start(config node.Config) (_ *Service, err error) {
 	if s.Node, err = node.Start(config, s.attach); err != nil {
 		return nil, err
 	}
-	s.Table = dispatch.NewTable(s.Node.Runtime, s.Node, s.Node.Policy(), s.Docs, s.Watch, s.Reviews, s.Past, s.Sheets, s.Word, s.Tokens, s.Admin)
+	s.Table = dispatch.NewTable(s.Node.Runtime, s.Node, s.Node.Policy(), s.Docs, s.Watch, s.Follow, s.Reviews, s.Past, s.Sheets, s.Word, s.Tokens, s.Admin)
 	if !s.Table.Complete() {
 		panic("an operation was declared for a part that is not in the table")
 	}
@@ -56,6 +60,7 @@ func (s *Service) attach(n *node.Runtime) {
 	s.Tokens = tokens.New(n)
 	s.Docs = docs.New(n, work, s.Tokens)
 	s.Watch = watch.New(n, work)
+	s.Follow = follow.New(n)
 	s.Reviews = reviews.New(n, work, s.Docs)
 	s.Past = past.New(n, work, s.Docs, s.Reviews)
 	s.Word = word.New(n, work, s.Docs, s.Past)
@@ -65,5 +70,5 @@ func (s *Service) attach(n *node.Runtime) {
 
 // Metrics are those of the node and of the parts.
 func (s *Service) Metrics() []prometheus.Collector {
-	return append(s.Watch.Metrics(), s.Node.Metrics())
+	return append(slices.Concat(s.Watch.Metrics(), s.Follow.Metrics()), s.Node.Metrics())
 }

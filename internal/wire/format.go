@@ -31,6 +31,8 @@ const (
 	Extensions
 	// ChosenPlaces is the mark on an object's place that wins over a concurrent move of its former words.
 	ChosenPlaces
+	// Events need every node to keep the positions in documents' records, and to read what entries say for their sake.
+	Events
 )
 
 // features is the one table of what each format turns on. A released format gets no more rows.
@@ -42,6 +44,7 @@ var features = map[Feature]struct {
 	Base:         {"this", BaseFormat},
 	Extensions:   {"a new field of a stored record", 13},
 	ChosenPlaces: {"a place that outlasts a concurrent move", 13},
+	Events:       {"following events, or mentioning somebody,", 13},
 }
 
 // Format is the one that turns the feature on.

@@ -25,7 +25,7 @@ func (nobody) Available() {}
 // newLister is for a disk whose checkpoint has applied so many entries of the first site.
 func newLister(t *testing.T, saved uint64, listing bool) *Lister {
 	disk := kvtest.NewDisk()
-	tables := document.Tables{Disk: disk, Records: kv.Table("d"), Gaps: kv.Table("g"), Listing: kv.Table("n"), Tombstones: kv.Table("x"), Erasing: kv.Table("y")}
+	tables := document.Tables{Disk: disk, Records: kv.Table("d"), Gaps: kv.Table("g"), Listing: kv.Table("n"), Changes: kv.Table("C"), Tombstones: kv.Table("x"), Erasing: kv.Table("y")}
 	if listing {
 		var batch kv.Batch
 		tables.BeginListing(&batch, mesh.Vector{saved})

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"quillmesh.dev/quillmesh/internal/core/change"
 	"quillmesh.dev/quillmesh/internal/core/chunk"
 	"quillmesh.dev/quillmesh/internal/core/pb"
 	"quillmesh.dev/quillmesh/internal/kv"
@@ -18,11 +19,12 @@ type Adoption struct {
 	history      SkippedHistory
 	hadGap       map[string]bool // before this snapshot
 	stored       map[string]*stored
+	rows         map[string][]change.Row // likewise
 }
 
 // Adopt works out what to keep of this disk's documents beside a snapshot's. It changes the records that it is given. It is for a job.
 func (t Tables) Adopt(docs []*pb.NamedDocument) (*Adoption, error) {
-	a := &Adoption{tables: t, hadGap: map[string]bool{}, stored: map[string]*stored{}}
+	a := &Adoption{tables: t, hadGap: map[string]bool{}, stored: map[string]*stored{}, rows: map[string][]change.Row{}}
 	a.history = SkippedHistory{gaps: map[string]*Gap{}, arrived: map[string][]Segment{}}
 	for _, doc := range docs {
 		if doc.GetTombstone() != nil {
@@ -41,6 +43,7 @@ func (t Tables) Adopt(docs []*pb.NamedDocument) (*Adoption, error) {
 			doc.Document = new(pb.Document)
 		}
 		own, theirs := recordFrom(saved, session{}), doc.Document
+		a.rows[doc.Name] = own.positions.Rows()
 		if own.gap != nil {
 			a.hadGap[doc.Name] = true
 		}
@@ -106,9 +109,10 @@ func (a *Adoption) AddTo(batch *kv.Batch) {
 			gap.After = gap.Through
 		}
 		a.tables.putRecord(batch, doc.Name, doc.Document)
+		a.tables.moveRows(batch, doc.Name, a.rows[doc.Name], rowsOf(doc.Document))
 	}
 	for _, doc := range a.erased {
-		a.tables.putTombstone(batch, doc.Name, doc.Tombstone)
+		a.tables.putTombstone(batch, doc.Name, tombstoneFrom(doc.Tombstone))
 	}
 }
 

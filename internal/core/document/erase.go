@@ -21,16 +21,48 @@ import (
 
 // erasures knows which tombstones may still have something behind them on this disk.
 type erasures struct {
-	any     bool                   // the shard has a tombstone
-	pending map[string]mesh.Vector // by name: the shard's applied entries when it was erased
-	fresh   []string               // those that TakeErased has not reported
+	any     bool                 // the shard has a tombstone
+	pending map[string]tombstone // by name
+	fresh   []string             // those that TakeErased has not reported
 
 	originsChecked bool // since a named version was last erased
 }
 
+type tombstone struct {
+	touched mesh.Vector // the shard's applied entries when it was erased
+	// erasedAt is the positions of the entries that erase it. A site that erases sooner, at a redacted edit, must not give that
+	// edit's position: a follower may have passed it at another site.
+	erasedAt mesh.Vector
+}
+
+func (t tombstone) join(other tombstone) tombstone {
+	return tombstone{t.touched.Join(other.touched), t.erasedAt.Join(other.erasedAt)}
+}
+
+func (t tombstone) proto() *pb.Tombstone {
+	return &pb.Tombstone{Touched: pb.Numbers(t.touched), ErasedAt: pb.Numbers(t.erasedAt)}
+}
+
+func tombstoneFrom(m *pb.Tombstone) tombstone {
+	return tombstone{pb.Vector(m.GetTouched()), pb.Vector(m.GetErasedAt())}
+}
+
+// tombstone reads the one that is saved under this very name.
+func (t Tables) tombstone(name string) (saved tombstone, found bool, err error) {
+	row, err := t.Disk.Get(t.Tombstones.Named(name))
+	if row == nil {
+		return saved, false, err
+	}
+	var m pb.Tombstone
+	if err := proto.Unmarshal(row, &m); err != nil {
+		return saved, true, kv.Damaged("tombstone", err)
+	}
+	return tombstoneFrom(&m), true, nil
+}
+
 func (s *Set) loadErasures() error {
 	t := s.tables
-	s.erasures.pending = map[string]mesh.Vector{}
+	s.erasures.pending = map[string]tombstone{}
 	err := t.Disk.Keys(t.Tombstones, t.Tombstones.End(), func([]byte) bool {
 		s.erasures.any = true
 		return false
@@ -39,13 +71,13 @@ func (s *Set) loadErasures() error {
 }
 
 // eachTombstone visits the rows of Tombstones or of Erasing.
-func (t Tables) eachTombstone(table kv.Table, visit func(name string, touched mesh.Vector)) error {
+func (t Tables) eachTombstone(table kv.Table, visit func(name string, t tombstone)) error {
 	var malformed error
 	err := t.Disk.Scan(table, table.End(), func(key, row []byte) bool {
 		var m pb.Tombstone
 		malformed = proto.Unmarshal(row, &m)
 		if malformed == nil {
-			visit(table.NameOf(key), pb.Vector(m.Touched))
+			visit(table.NameOf(key), tombstoneFrom(&m))
 		}
 		return malformed == nil
 	})
@@ -56,9 +88,11 @@ func (t Tables) eachTombstone(table kv.Table, visit func(name string, touched me
 }
 
 // putTombstone also notes that the document has yet to be taken off this disk.
-func (t Tables) putTombstone(batch *kv.Batch, name string, m *pb.Tombstone) {
-	batch.Set(t.Tombstones.Named(name), pb.Encode(m))
-	batch.Set(t.Erasing.Named(name), pb.Encode(m))
+func (t Tables) putTombstone(batch *kv.Batch, name string, buried tombstone) {
+	row := pb.Encode(buried.proto())
+	batch.Set(t.Tombstones.Named(name), row)
+	batch.Set(t.Erasing.Named(name), row)
+	t.moveRows(batch, name, nil, buried.rows(name))
 }
 
 // HasTombstone reports whether the disk says that a document is erased.
@@ -125,7 +159,7 @@ func (s *Set) CountCovered(name string) int {
 // Erase ends a document and its companions, whether or not they exist here. It may be repeated.
 // The Listener hears of their queued edits as skipped.
 func (s *Set) Erase(name string, at Position) {
-	s.bury(strings.Clone(name), at.Applied())
+	s.bury(strings.Clone(name), tombstone{touched: at.Applied()})
 	for _, d := range s.open {
 		if Covers(name, d.name) {
 			d.erased = true
@@ -146,9 +180,14 @@ func (s *Set) Erase(name string, at Position) {
 	s.listener.Available()
 }
 
-func (s *Set) bury(name string, touched mesh.Vector) {
+// NoteErasure follows Erase, and is given the positions of the entries that erase the name, if any is known.
+func (s *Set) NoteErasure(name string, erasedAt mesh.Vector) {
+	s.erasures.pending[name] = s.erasures.pending[name].join(tombstone{erasedAt: erasedAt})
+}
+
+func (s *Set) bury(name string, t tombstone) {
 	e := &s.erasures
-	e.any, e.pending[name], e.fresh = true, touched, append(e.fresh, name)
+	e.any, e.pending[name], e.fresh = true, t.join(e.pending[name]), append(e.fresh, name)
 	e.originsChecked = e.originsChecked && !strings.Contains(name, mesh.VersionSeparator)
 	for _, lacking := range slices.AppendSeq(slices.Collect(maps.Keys(s.gaps.text)), maps.Keys(s.gaps.givenUp)) {
 		if Covers(name, lacking) {
@@ -166,12 +205,22 @@ func (s *Set) TakeErased() (names []string) {
 // AddErasure adds to a batch the tombstone of a name that TakeErased gave, and the removal of all that it covers.
 // Unless that is final, the disk remembers that it is to be done again.
 func (s *Set) AddErasure(batch *kv.Batch, name string, final bool) {
-	s.tables.AddErasure(batch, name, s.erasures.pending[name], final)
+	if err := s.tables.addErasure(batch, name, s.erasures.pending[name], final); err != nil {
+		s.fail(err)
+	}
 }
 
 // AddErasure is the same for a disk, whether or not a Set is open on it.
-func (t Tables) AddErasure(batch *kv.Batch, name string, touched mesh.Vector, final bool) {
-	t.putTombstone(batch, name, &pb.Tombstone{Touched: pb.Numbers(touched)})
+func (t Tables) AddErasure(batch *kv.Batch, name string, touched mesh.Vector, final bool) error {
+	return t.addErasure(batch, name, tombstone{touched: touched}, final)
+}
+
+func (t Tables) addErasure(batch *kv.Batch, name string, buried tombstone, final bool) error {
+	saved, _, err := t.tombstone(name)
+	buried.erasedAt = buried.erasedAt.Join(saved.erasedAt)
+	t.dropRows(batch, name)
+	t.moveRows(batch, name, saved.rows(name), nil)
+	t.putTombstone(batch, name, buried)
 	for _, table := range t.byDocument() {
 		batch.DeleteRange(table.Named(name), table.Within(name).End())
 		companions := table.Named(name + "~")
@@ -180,6 +229,7 @@ func (t Tables) AddErasure(batch *kv.Batch, name string, touched mesh.Vector, fi
 	if final {
 		batch.Delete(t.Erasing.Named(name))
 	}
+	return err
 }
 
 // FinishErasure says that a final batch is on the disk. A name that has been erased again meanwhile stays pending.

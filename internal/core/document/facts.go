@@ -21,10 +21,12 @@ const (
 	FactReviewer
 	// FactTakesBack says which edits a restore or an accepted revert took back: see history.TakenBack.
 	FactTakesBack
+	// FactNews is an encoded change.News. Only an edit that is large, or that mentions somebody, needs it.
+	FactNews
 	factKinds
 )
 
-var factFeatures = wire.Kinds{InBase: 3}
+var factFeatures = wire.Kinds{InBase: 3, Later: []wire.Feature{wire.Events}}
 
 // Format is the first that has all these facts.
 func (f *Facts) Format() wire.Format {

@@ -122,7 +122,7 @@ type earlier struct {
 // If the site is cut off before it has copied them, it can then still serve what it served before.
 func (s *Set) Inherit(old *Set) {
 	for _, name := range slices.Sorted(maps.Keys(old.erasures.pending)) {
-		s.bury(name, old.erasures.pending[name].Join(s.erasures.pending[name]))
+		s.bury(name, old.erasures.pending[name])
 	}
 	stored := old.takeStored()
 	for _, name := range slices.Sorted(maps.Keys(stored)) {

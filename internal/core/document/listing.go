@@ -152,9 +152,10 @@ func (s *Set) AddRecords(m *pb.RecordReply, at Position) {
 	}
 	for _, doc := range m.Documents {
 		switch {
-		case s.isListed(doc.Name):
-		case doc.Tombstone != nil:
+		case doc.Tombstone != nil && (!s.isListed(doc.Name) || !l.ended && s.Erased(doc.Name)): // It may have been erased here on hearsay, with no position.
 			s.Erase(doc.Name, at)
+			s.NoteErasure(doc.Name, pb.Vector(doc.Tombstone.ErasedAt))
+		case s.isListed(doc.Name):
 		default:
 			adopt(record{}, doc.Document)
 			s.addListed(doc.Name, doc.Document)
@@ -245,12 +246,12 @@ func (t Tables) Named(names []string) (docs []*pb.NamedDocument, err error) {
 	for _, name := range names {
 		// An erasure replaces the record, so in the other order it could be missed.
 		record, err := t.Record(name)
-		tombstone, lastErr := t.Disk.Get(t.Tombstones.Named(name))
+		buried, isErased, lastErr := t.tombstone(name)
 		switch {
 		case err != nil || lastErr != nil:
 			return nil, errors.Join(err, lastErr)
-		case tombstone != nil:
-			docs = append(docs, &pb.NamedDocument{Name: name, Tombstone: new(pb.Tombstone)})
+		case isErased:
+			docs = append(docs, &pb.NamedDocument{Name: name, Tombstone: buried.proto()})
 		case record != nil:
 			docs = append(docs, &pb.NamedDocument{Name: name, Document: record})
 		}

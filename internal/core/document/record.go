@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"quillmesh.dev/quillmesh/internal/core/change"
 	"quillmesh.dev/quillmesh/internal/core/chunk"
 	"quillmesh.dev/quillmesh/internal/core/pb"
 	"quillmesh.dev/quillmesh/internal/core/setting"
@@ -21,6 +22,7 @@ type Tables struct {
 	Segments kv.Table // by name and version: a pb.Segment
 	Data     kv.Table // the chunks
 	Index    kv.Table // by name: what package history has derived from the segments
+	Changes  kv.Table // by log and entry: a byte of change.Kinds, and a name. See change_index.go.
 
 	Tombstones kv.Table // by name: a pb.Tombstone
 	Erasing    kv.Table // the same, for as long as the disk may hold anything else of that name
@@ -107,6 +109,7 @@ type record struct {
 	settings  setting.Registers
 	changedMS int64 // the latest time of any edit
 	races     races
+	positions change.Positions
 	// The manifest and the open segments together hold every edit of the version.
 	manifest Manifest
 	weight   int  // bytes of memory that the text takes, as last measured plus what later edits may add
@@ -186,6 +189,7 @@ func (r *record) proto(s session, now mesh.Instant) *pb.Document {
 	}
 	r.window.writeTo(m, s, now)
 	r.races.writeTo(m)
+	r.positions.WriteTo(m)
 	if r.legalHold != (mesh.Vector{}) {
 		m.LegalHold = pb.Numbers(r.legalHold)
 	}
@@ -203,6 +207,7 @@ func recordFrom(m *pb.Document, s session) record {
 	r.legalHold = pb.Vector(m.GetLegalHold())
 	r.titles, r.changedMS = mapped(m.GetTitles(), titleFrom), m.GetChangedUnixMilliseconds()
 	r.settings, r.races = setting.RegistersFrom(m.GetSettings()), racesFrom(m)
+	r.positions = change.PositionsFrom(m)
 	if gap := m.GetGap(); gap != nil {
 		r.gap = &Gap{pb.Vector(gap.After), pb.Vector(gap.Through), gap.Text, gap.GivenUp}
 	}

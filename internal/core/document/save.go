@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"quillmesh.dev/quillmesh/internal/core/change"
 	"quillmesh.dev/quillmesh/internal/core/chunk"
 	"quillmesh.dev/quillmesh/internal/core/pb"
 	"quillmesh.dev/quillmesh/internal/kv"
@@ -19,15 +20,16 @@ type Saving struct {
 }
 
 type saving struct {
-	doc         *Document
-	name        string
-	record      *pb.Document
-	manifest    Manifest
-	segments    []openSegment
-	unindexed   []Segment
-	replaced    []Segment
-	closesGap   bool
-	dropsImages bool
+	doc              *Document
+	name             string
+	record           *pb.Document
+	manifest         Manifest
+	segments         []openSegment
+	unindexed        []Segment
+	replaced         []Segment
+	rowsBefore, rows []change.Row
+	closesGap        bool
+	dropsImages      bool
 }
 
 // WantsSave reports whether a checkpoint would be useful now, whatever the length of the log.
@@ -38,14 +40,16 @@ func (s *Set) WantsSave() bool { return s.saveWanted || s.gaps.worthSaving() }
 func (s *Set) BeginSave(dropImages bool) *Saving {
 	sv := &Saving{set: s, docs: make([]saving, len(s.dirty))}
 	dirty := s.dirty
-	s.dirty, s.saveWanted = nil, false
+	s.dirty, s.beingSaved, s.saveWanted = nil, dirty, false
 	for i, d := range dirty {
 		d.oldImages = d.oldImages && !d.TextGivenUp() // An old image may be all that is left of it.
 		sv.docs[i] = saving{
 			doc: d, name: d.name, record: d.proto(s.session, s.now.Instant), manifest: d.manifest,
 			segments: slices.Clone(d.unsaved), unindexed: d.unindexed, replaced: d.takeReplaced(),
+			rowsBefore: d.rows, rows: d.positions.Rows(),
 			closesGap: d.gap == nil && s.gaps.has(d.name), dropsImages: dropImages && d.oldImages && !d.imaging,
 		}
+		d.rows = sv.docs[i].rows
 		d.isDirty, d.busy, d.beingSaved, d.unindexed = false, true, len(d.unsaved), nil
 		d.oldImages = d.oldImages && !sv.docs[i].dropsImages
 		if d.oldImages {
@@ -74,6 +78,7 @@ func (sv *Saving) AddTo(batch *kv.Batch) error {
 		}
 		d.record.Manifest = d.manifest.extended(d.saved()).Proto()
 		tables.putRecord(batch, d.name, d.record)
+		tables.moveRows(batch, d.name, d.rowsBefore, d.rows)
 		if d.closesGap {
 			batch.Delete(tables.Gaps.Named(d.name))
 		}
@@ -103,6 +108,7 @@ func (sv *Saving) Payloads(visit func(chunk.ID)) {
 
 // Finish is called once the batch is on the disk.
 func (sv *Saving) Finish() {
+	sv.set.beingSaved = nil
 	if l := sv.set.listing; l != nil {
 		l.saved = true
 	}
@@ -130,9 +136,9 @@ func (t Tables) ChangedSince(since mesh.Vector, inUse map[string]bool) (docs []*
 		}
 		return true
 	})
-	err = errors.Join(err, t.eachTombstone(t.Tombstones, func(name string, touched mesh.Vector) {
-		if !since.Includes(touched) {
-			docs = append(docs, &pb.NamedDocument{Name: name, Tombstone: &pb.Tombstone{Touched: pb.Numbers(touched)}})
+	err = errors.Join(err, t.eachTombstone(t.Tombstones, func(name string, buried tombstone) {
+		if !since.Includes(buried.touched) {
+			docs = append(docs, &pb.NamedDocument{Name: name, Tombstone: buried.proto()})
 		}
 	}))
 	return docs, err

@@ -56,7 +56,7 @@ func newRig(t testing.TB, seed uint64) *rig {
 	r := &rig{TB: t, rand: rand.New(rand.NewPCG(seed, 0)), text: text.New(), versions: []mesh.Vector{{}}, letter: 0x10000, window: 30, quotes: seed%3 != 2}
 	r.tables = document.Tables{
 		Disk: kvtest.NewDisk(), Records: kv.Table("d"), Gaps: kv.Table("g"), Segments: kv.Table("h"), Data: kv.Table("k"),
-		Index: kv.Table("I"), Listing: kv.Table("n"), Tombstones: kv.Table("x"), Erasing: kv.Table("y"),
+		Index: kv.Table("I"), Listing: kv.Table("n"), Changes: kv.Table("C"), Tombstones: kv.Table("x"), Erasing: kv.Table("y"),
 	}
 	r.node = document.NewResources(1<<30, func() time.Duration { return 0 })
 	r.clock = Clock{Now: 1, Wall: time.Unix(1e9, 0), WallConfirmed: true}

@@ -277,7 +277,10 @@ type Document struct {
 	// For each site, the number of its last edit that formatted anything.
 	Formatted []uint64 `protobuf:"varint,70,rep,packed,name=formatted,proto3" json:"formatted,omitempty"`
 	// Those that have yet to be checked.
-	Races         []*Document_Race `protobuf:"bytes,71,rep,name=races,proto3" json:"races,omitempty"`
+	Races []*Document_Race `protobuf:"bytes,71,rep,name=races,proto3" json:"races,omitempty"`
+	// The position of the kind that every edit has.
+	ChangedAt     []uint64             `protobuf:"varint,90,rep,packed,name=changed_at,json=changedAt,proto3" json:"changed_at,omitempty"`
+	Positions     []*Document_Position `protobuf:"bytes,91,rep,name=positions,proto3" json:"positions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -431,6 +434,20 @@ func (x *Document) GetRaces() []*Document_Race {
 	return nil
 }
 
+func (x *Document) GetChangedAt() []uint64 {
+	if x != nil {
+		return x.ChangedAt
+	}
+	return nil
+}
+
+func (x *Document) GetPositions() []*Document_Position {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
 // Setting is the last change of one setting.
 type Setting struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -504,7 +521,9 @@ func (x *Setting) GetSecond() int64 {
 type Tombstone struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The shard's applied entries when it was erased.
-	Touched       []uint64 `protobuf:"varint,1,rep,packed,name=touched,proto3" json:"touched,omitempty"`
+	Touched []uint64 `protobuf:"varint,1,rep,packed,name=touched,proto3" json:"touched,omitempty"`
+	// The number of the latest entry in each log that erased it. A site may erase before it has applied any.
+	ErasedAt      []uint64 `protobuf:"varint,2,rep,packed,name=erased_at,json=erasedAt,proto3" json:"erased_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -546,6 +565,58 @@ func (x *Tombstone) GetTouched() []uint64 {
 	return nil
 }
 
+func (x *Tombstone) GetErasedAt() []uint64 {
+	if x != nil {
+		return x.ErasedAt
+	}
+	return nil
+}
+
+// RemarkExtension has the later fields of a comment or a reply.
+type RemarkExtension struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Mentions      []string               `protobuf:"bytes,1,rep,name=mentions,proto3" json:"mentions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemarkExtension) Reset() {
+	*x = RemarkExtension{}
+	mi := &file_internal_core_pb_state_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemarkExtension) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemarkExtension) ProtoMessage() {}
+
+func (x *RemarkExtension) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_pb_state_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemarkExtension.ProtoReflect.Descriptor instead.
+func (*RemarkExtension) Descriptor() ([]byte, []int) {
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RemarkExtension) GetMentions() []string {
+	if x != nil {
+		return x.Mentions
+	}
+	return nil
+}
+
 // Checkpoint is what a shard's applied entries add up to, apart from its documents.
 type Checkpoint struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -572,7 +643,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[6]
+	mi := &file_internal_core_pb_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -584,7 +655,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[6]
+	mi := &file_internal_core_pb_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -597,7 +668,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Checkpoint) GetApplied() []uint64 {
@@ -705,7 +776,7 @@ type Decider struct {
 
 func (x *Decider) Reset() {
 	*x = Decider{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[7]
+	mi := &file_internal_core_pb_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -717,7 +788,7 @@ func (x *Decider) String() string {
 func (*Decider) ProtoMessage() {}
 
 func (x *Decider) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[7]
+	mi := &file_internal_core_pb_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -730,7 +801,7 @@ func (x *Decider) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decider.ProtoReflect.Descriptor instead.
 func (*Decider) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Decider) GetSite() uint32 {
@@ -776,7 +847,7 @@ type NamedDocument struct {
 
 func (x *NamedDocument) Reset() {
 	*x = NamedDocument{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[8]
+	mi := &file_internal_core_pb_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -788,7 +859,7 @@ func (x *NamedDocument) String() string {
 func (*NamedDocument) ProtoMessage() {}
 
 func (x *NamedDocument) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[8]
+	mi := &file_internal_core_pb_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -801,7 +872,7 @@ func (x *NamedDocument) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedDocument.ProtoReflect.Descriptor instead.
 func (*NamedDocument) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *NamedDocument) GetName() string {
@@ -847,7 +918,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[9]
+	mi := &file_internal_core_pb_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -859,7 +930,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[9]
+	mi := &file_internal_core_pb_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -872,7 +943,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SnapshotRequest) GetNonce() uint64 {
@@ -922,7 +993,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[10]
+	mi := &file_internal_core_pb_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -934,7 +1005,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[10]
+	mi := &file_internal_core_pb_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -947,7 +1018,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Snapshot) GetView() *View {
@@ -1024,7 +1095,7 @@ type Listing struct {
 
 func (x *Listing) Reset() {
 	*x = Listing{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[11]
+	mi := &file_internal_core_pb_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1036,7 +1107,7 @@ func (x *Listing) String() string {
 func (*Listing) ProtoMessage() {}
 
 func (x *Listing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[11]
+	mi := &file_internal_core_pb_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1049,7 +1120,7 @@ func (x *Listing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Listing.ProtoReflect.Descriptor instead.
 func (*Listing) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Listing) GetSince() []uint64 {
@@ -1100,7 +1171,7 @@ type RecordRequest struct {
 
 func (x *RecordRequest) Reset() {
 	*x = RecordRequest{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[12]
+	mi := &file_internal_core_pb_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1112,7 +1183,7 @@ func (x *RecordRequest) String() string {
 func (*RecordRequest) ProtoMessage() {}
 
 func (x *RecordRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[12]
+	mi := &file_internal_core_pb_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1125,7 +1196,7 @@ func (x *RecordRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRequest.ProtoReflect.Descriptor instead.
 func (*RecordRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RecordRequest) GetSince() []uint64 {
@@ -1161,7 +1232,7 @@ type RecordReply struct {
 
 func (x *RecordReply) Reset() {
 	*x = RecordReply{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[13]
+	mi := &file_internal_core_pb_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1173,7 +1244,7 @@ func (x *RecordReply) String() string {
 func (*RecordReply) ProtoMessage() {}
 
 func (x *RecordReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[13]
+	mi := &file_internal_core_pb_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1186,7 +1257,7 @@ func (x *RecordReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordReply.ProtoReflect.Descriptor instead.
 func (*RecordReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RecordReply) GetRequest() *RecordRequest {
@@ -1224,7 +1295,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[14]
+	mi := &file_internal_core_pb_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1236,7 +1307,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[14]
+	mi := &file_internal_core_pb_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1249,7 +1320,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Chunk) GetDocument() string {
@@ -1296,7 +1367,7 @@ type ChunkRequest struct {
 
 func (x *ChunkRequest) Reset() {
 	*x = ChunkRequest{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[15]
+	mi := &file_internal_core_pb_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1308,7 +1379,7 @@ func (x *ChunkRequest) String() string {
 func (*ChunkRequest) ProtoMessage() {}
 
 func (x *ChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[15]
+	mi := &file_internal_core_pb_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1321,7 +1392,7 @@ func (x *ChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkRequest.ProtoReflect.Descriptor instead.
 func (*ChunkRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ChunkRequest) GetNumber() uint64 {
@@ -1369,7 +1440,7 @@ type ChunkReply struct {
 
 func (x *ChunkReply) Reset() {
 	*x = ChunkReply{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[16]
+	mi := &file_internal_core_pb_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1381,7 +1452,7 @@ func (x *ChunkReply) String() string {
 func (*ChunkReply) ProtoMessage() {}
 
 func (x *ChunkReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[16]
+	mi := &file_internal_core_pb_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1394,7 +1465,7 @@ func (x *ChunkReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkReply.ProtoReflect.Descriptor instead.
 func (*ChunkReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ChunkReply) GetNumber() uint64 {
@@ -1427,7 +1498,7 @@ type ManifestRequest struct {
 
 func (x *ManifestRequest) Reset() {
 	*x = ManifestRequest{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[17]
+	mi := &file_internal_core_pb_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1439,7 +1510,7 @@ func (x *ManifestRequest) String() string {
 func (*ManifestRequest) ProtoMessage() {}
 
 func (x *ManifestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[17]
+	mi := &file_internal_core_pb_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1452,7 +1523,7 @@ func (x *ManifestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManifestRequest.ProtoReflect.Descriptor instead.
 func (*ManifestRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ManifestRequest) GetNumber() uint64 {
@@ -1515,7 +1586,7 @@ type ManifestReply struct {
 
 func (x *ManifestReply) Reset() {
 	*x = ManifestReply{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[18]
+	mi := &file_internal_core_pb_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1527,7 +1598,7 @@ func (x *ManifestReply) String() string {
 func (*ManifestReply) ProtoMessage() {}
 
 func (x *ManifestReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[18]
+	mi := &file_internal_core_pb_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1540,7 +1611,7 @@ func (x *ManifestReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManifestReply.ProtoReflect.Descriptor instead.
 func (*ManifestReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ManifestReply) GetNumber() uint64 {
@@ -1595,7 +1666,7 @@ type PayloadPush struct {
 
 func (x *PayloadPush) Reset() {
 	*x = PayloadPush{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[19]
+	mi := &file_internal_core_pb_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1607,7 +1678,7 @@ func (x *PayloadPush) String() string {
 func (*PayloadPush) ProtoMessage() {}
 
 func (x *PayloadPush) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[19]
+	mi := &file_internal_core_pb_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1620,7 +1691,7 @@ func (x *PayloadPush) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayloadPush.ProtoReflect.Descriptor instead.
 func (*PayloadPush) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PayloadPush) GetChunk() *Chunk {
@@ -1641,7 +1712,7 @@ type PayloadSaved struct {
 
 func (x *PayloadSaved) Reset() {
 	*x = PayloadSaved{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[20]
+	mi := &file_internal_core_pb_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1653,7 +1724,7 @@ func (x *PayloadSaved) String() string {
 func (*PayloadSaved) ProtoMessage() {}
 
 func (x *PayloadSaved) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[20]
+	mi := &file_internal_core_pb_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1666,7 +1737,7 @@ func (x *PayloadSaved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayloadSaved.ProtoReflect.Descriptor instead.
 func (*PayloadSaved) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PayloadSaved) GetDocument() string {
@@ -1694,7 +1765,7 @@ type ArchiveRequest struct {
 
 func (x *ArchiveRequest) Reset() {
 	*x = ArchiveRequest{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[21]
+	mi := &file_internal_core_pb_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1706,7 +1777,7 @@ func (x *ArchiveRequest) String() string {
 func (*ArchiveRequest) ProtoMessage() {}
 
 func (x *ArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[21]
+	mi := &file_internal_core_pb_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1719,7 +1790,7 @@ func (x *ArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveRequest.ProtoReflect.Descriptor instead.
 func (*ArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ArchiveRequest) GetAfter() []uint64 {
@@ -1754,7 +1825,7 @@ type ArchiveReply struct {
 
 func (x *ArchiveReply) Reset() {
 	*x = ArchiveReply{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[22]
+	mi := &file_internal_core_pb_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1766,7 +1837,7 @@ func (x *ArchiveReply) String() string {
 func (*ArchiveReply) ProtoMessage() {}
 
 func (x *ArchiveReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[22]
+	mi := &file_internal_core_pb_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1779,7 +1850,7 @@ func (x *ArchiveReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveReply.ProtoReflect.Descriptor instead.
 func (*ArchiveReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{22}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ArchiveReply) GetAfter() []uint64 {
@@ -1838,7 +1909,7 @@ type IDRow struct {
 
 func (x *IDRow) Reset() {
 	*x = IDRow{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[23]
+	mi := &file_internal_core_pb_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1850,7 +1921,7 @@ func (x *IDRow) String() string {
 func (*IDRow) ProtoMessage() {}
 
 func (x *IDRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[23]
+	mi := &file_internal_core_pb_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1863,7 +1934,7 @@ func (x *IDRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDRow.ProtoReflect.Descriptor instead.
 func (*IDRow) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{23}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *IDRow) GetDocument() string {
@@ -1912,7 +1983,7 @@ type IDRequest struct {
 
 func (x *IDRequest) Reset() {
 	*x = IDRequest{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[24]
+	mi := &file_internal_core_pb_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1924,7 +1995,7 @@ func (x *IDRequest) String() string {
 func (*IDRequest) ProtoMessage() {}
 
 func (x *IDRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[24]
+	mi := &file_internal_core_pb_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1937,7 +2008,7 @@ func (x *IDRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDRequest.ProtoReflect.Descriptor instead.
 func (*IDRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{24}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *IDRequest) GetThrough() []uint64 {
@@ -1968,7 +2039,7 @@ type IDReply struct {
 
 func (x *IDReply) Reset() {
 	*x = IDReply{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[25]
+	mi := &file_internal_core_pb_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1980,7 +2051,7 @@ func (x *IDReply) String() string {
 func (*IDReply) ProtoMessage() {}
 
 func (x *IDReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[25]
+	mi := &file_internal_core_pb_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1993,7 +2064,7 @@ func (x *IDReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDReply.ProtoReflect.Descriptor instead.
 func (*IDReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{25}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *IDReply) GetThrough() []uint64 {
@@ -2033,7 +2104,7 @@ type Document_Promise struct {
 
 func (x *Document_Promise) Reset() {
 	*x = Document_Promise{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[26]
+	mi := &file_internal_core_pb_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2045,7 +2116,7 @@ func (x *Document_Promise) String() string {
 func (*Document_Promise) ProtoMessage() {}
 
 func (x *Document_Promise) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[26]
+	mi := &file_internal_core_pb_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2079,7 +2150,7 @@ type Document_Candidate struct {
 
 func (x *Document_Candidate) Reset() {
 	*x = Document_Candidate{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[27]
+	mi := &file_internal_core_pb_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2091,7 +2162,7 @@ func (x *Document_Candidate) String() string {
 func (*Document_Candidate) ProtoMessage() {}
 
 func (x *Document_Candidate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[27]
+	mi := &file_internal_core_pb_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2131,7 +2202,7 @@ type Document_Fork struct {
 
 func (x *Document_Fork) Reset() {
 	*x = Document_Fork{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[28]
+	mi := &file_internal_core_pb_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2143,7 +2214,7 @@ func (x *Document_Fork) String() string {
 func (*Document_Fork) ProtoMessage() {}
 
 func (x *Document_Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[28]
+	mi := &file_internal_core_pb_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2187,7 +2258,7 @@ type Document_Gap struct {
 
 func (x *Document_Gap) Reset() {
 	*x = Document_Gap{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[29]
+	mi := &file_internal_core_pb_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2199,7 +2270,7 @@ func (x *Document_Gap) String() string {
 func (*Document_Gap) ProtoMessage() {}
 
 func (x *Document_Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[29]
+	mi := &file_internal_core_pb_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2257,7 +2328,7 @@ type Document_Title struct {
 
 func (x *Document_Title) Reset() {
 	*x = Document_Title{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[30]
+	mi := &file_internal_core_pb_state_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2269,7 +2340,7 @@ func (x *Document_Title) String() string {
 func (*Document_Title) ProtoMessage() {}
 
 func (x *Document_Title) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[30]
+	mi := &file_internal_core_pb_state_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2328,7 +2399,7 @@ type Document_Race struct {
 
 func (x *Document_Race) Reset() {
 	*x = Document_Race{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[31]
+	mi := &file_internal_core_pb_state_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2340,7 +2411,7 @@ func (x *Document_Race) String() string {
 func (*Document_Race) ProtoMessage() {}
 
 func (x *Document_Race) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[31]
+	mi := &file_internal_core_pb_state_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2391,6 +2462,68 @@ func (x *Document_Race) GetRewrites() bool {
 	return false
 }
 
+// Position is the number of the latest entry in each log that made one kind of change. See package change.
+type Document_Position struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Kind  uint32                 `protobuf:"varint,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	// That a comment mentioned.
+	Name          []byte   `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	At            []uint64 `protobuf:"varint,3,rep,packed,name=at,proto3" json:"at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Document_Position) Reset() {
+	*x = Document_Position{}
+	mi := &file_internal_core_pb_state_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Document_Position) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Document_Position) ProtoMessage() {}
+
+func (x *Document_Position) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_pb_state_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Document_Position.ProtoReflect.Descriptor instead.
+func (*Document_Position) Descriptor() ([]byte, []int) {
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{3, 6}
+}
+
+func (x *Document_Position) GetKind() uint32 {
+	if x != nil {
+		return x.Kind
+	}
+	return 0
+}
+
+func (x *Document_Position) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *Document_Position) GetAt() []uint64 {
+	if x != nil {
+		return x.At
+	}
+	return nil
+}
+
 // Seen is what every later entry of one site will have seen.
 type Checkpoint_Seen struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2401,7 +2534,7 @@ type Checkpoint_Seen struct {
 
 func (x *Checkpoint_Seen) Reset() {
 	*x = Checkpoint_Seen{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[32]
+	mi := &file_internal_core_pb_state_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2413,7 +2546,7 @@ func (x *Checkpoint_Seen) String() string {
 func (*Checkpoint_Seen) ProtoMessage() {}
 
 func (x *Checkpoint_Seen) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[32]
+	mi := &file_internal_core_pb_state_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2426,7 +2559,7 @@ func (x *Checkpoint_Seen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint_Seen.ProtoReflect.Descriptor instead.
 func (*Checkpoint_Seen) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{6, 0}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *Checkpoint_Seen) GetEntries() []uint64 {
@@ -2447,7 +2580,7 @@ type Decider_Asked struct {
 
 func (x *Decider_Asked) Reset() {
 	*x = Decider_Asked{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[33]
+	mi := &file_internal_core_pb_state_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2459,7 +2592,7 @@ func (x *Decider_Asked) String() string {
 func (*Decider_Asked) ProtoMessage() {}
 
 func (x *Decider_Asked) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[33]
+	mi := &file_internal_core_pb_state_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2472,7 +2605,7 @@ func (x *Decider_Asked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decider_Asked.ProtoReflect.Descriptor instead.
 func (*Decider_Asked) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{7, 0}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{8, 0}
 }
 
 func (x *Decider_Asked) GetDoc() string {
@@ -2501,7 +2634,7 @@ type ArchiveReply_Block struct {
 
 func (x *ArchiveReply_Block) Reset() {
 	*x = ArchiveReply_Block{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[34]
+	mi := &file_internal_core_pb_state_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2513,7 +2646,7 @@ func (x *ArchiveReply_Block) String() string {
 func (*ArchiveReply_Block) ProtoMessage() {}
 
 func (x *ArchiveReply_Block) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[34]
+	mi := &file_internal_core_pb_state_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2526,7 +2659,7 @@ func (x *ArchiveReply_Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveReply_Block.ProtoReflect.Descriptor instead.
 func (*ArchiveReply_Block) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{22, 0}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{23, 0}
 }
 
 func (x *ArchiveReply_Block) GetSite() uint32 {
@@ -2571,7 +2704,8 @@ const file_internal_core_pb_state_proto_rawDesc = "" +
 	"\rimage_version\x18\x01 \x03(\x04R\fimageVersion\x12)\n" +
 	"\x05image\x18\x02 \x03(\v2\x13.quillmesh.ChunkRefR\x05image\x12&\n" +
 	"\x04tail\x18\x03 \x03(\v2\x12.quillmesh.SegmentR\x04tail\x12-\n" +
-	"\x12replay_nanoseconds\x18\x04 \x01(\x03R\x11replayNanoseconds\"\xc7\t\n" +
+	"\x12replay_nanoseconds\x18\x04 \x01(\x03R\x11replayNanoseconds\"\xe6\n" +
+	"\n" +
 	"\bDocument\x12\x18\n" +
 	"\aversion\x18\x01 \x03(\x04R\aversion\x12\x18\n" +
 	"\atouched\x18\x02 \x03(\x04R\atouched\x12\x1c\n" +
@@ -2593,7 +2727,10 @@ const file_internal_core_pb_state_proto_rawDesc = "" +
 	"\x19changed_unix_milliseconds\x18\x1f \x01(\x03R\x17changedUnixMilliseconds\x12.\n" +
 	"\bsettings\x182 \x03(\v2\x12.quillmesh.SettingR\bsettings\x12\x1c\n" +
 	"\tformatted\x18F \x03(\x04R\tformatted\x12.\n" +
-	"\x05races\x18G \x03(\v2\x18.quillmesh.Document.RaceR\x05races\x1a#\n" +
+	"\x05races\x18G \x03(\v2\x18.quillmesh.Document.RaceR\x05races\x12\x1d\n" +
+	"\n" +
+	"changed_at\x18Z \x03(\x04R\tchangedAt\x12:\n" +
+	"\tpositions\x18[ \x03(\v2\x1c.quillmesh.Document.PositionR\tpositions\x1a#\n" +
 	"\aPromise\x12\x18\n" +
 	"\aversion\x18\x01 \x03(\x04R\aversion\x1aV\n" +
 	"\tCandidate\x12\x18\n" +
@@ -2617,14 +2754,21 @@ const file_internal_core_pb_state_proto_rawDesc = "" +
 	"\x04base\x18\x02 \x03(\x04R\x04base\x12\x16\n" +
 	"\x06before\x18\x03 \x03(\x04R\x06before\x12\x18\n" +
 	"\aformats\x18\x04 \x01(\bR\aformats\x12\x1a\n" +
-	"\brewrites\x18\x05 \x01(\bR\brewrites\"]\n" +
+	"\brewrites\x18\x05 \x01(\bR\brewrites\x1aB\n" +
+	"\bPosition\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\fR\x04name\x12\x0e\n" +
+	"\x02at\x18\x03 \x03(\x04R\x02at\"]\n" +
 	"\aSetting\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\x06R\x03tag\x12\x14\n" +
 	"\x05first\x18\x03 \x01(\x12R\x05first\x12\x16\n" +
-	"\x06second\x18\x04 \x01(\x12R\x06second\"%\n" +
+	"\x06second\x18\x04 \x01(\x12R\x06second\"B\n" +
 	"\tTombstone\x12\x18\n" +
-	"\atouched\x18\x01 \x03(\x04R\atouched\"\xca\x03\n" +
+	"\atouched\x18\x01 \x03(\x04R\atouched\x12\x1b\n" +
+	"\terased_at\x18\x02 \x03(\x04R\berasedAt\"-\n" +
+	"\x0fRemarkExtension\x12\x1a\n" +
+	"\bmentions\x18\x01 \x03(\tR\bmentions\"\xca\x03\n" +
 	"\n" +
 	"Checkpoint\x12\x18\n" +
 	"\aapplied\x18\x01 \x03(\x04R\aapplied\x12\x14\n" +
@@ -2760,7 +2904,7 @@ func file_internal_core_pb_state_proto_rawDescGZIP() []byte {
 	return file_internal_core_pb_state_proto_rawDescData
 }
 
-var file_internal_core_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_internal_core_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_internal_core_pb_state_proto_goTypes = []any{
 	(*ChunkRef)(nil),           // 0: quillmesh.ChunkRef
 	(*Segment)(nil),            // 1: quillmesh.Segment
@@ -2768,75 +2912,78 @@ var file_internal_core_pb_state_proto_goTypes = []any{
 	(*Document)(nil),           // 3: quillmesh.Document
 	(*Setting)(nil),            // 4: quillmesh.Setting
 	(*Tombstone)(nil),          // 5: quillmesh.Tombstone
-	(*Checkpoint)(nil),         // 6: quillmesh.Checkpoint
-	(*Decider)(nil),            // 7: quillmesh.Decider
-	(*NamedDocument)(nil),      // 8: quillmesh.NamedDocument
-	(*SnapshotRequest)(nil),    // 9: quillmesh.SnapshotRequest
-	(*Snapshot)(nil),           // 10: quillmesh.Snapshot
-	(*Listing)(nil),            // 11: quillmesh.Listing
-	(*RecordRequest)(nil),      // 12: quillmesh.RecordRequest
-	(*RecordReply)(nil),        // 13: quillmesh.RecordReply
-	(*Chunk)(nil),              // 14: quillmesh.Chunk
-	(*ChunkRequest)(nil),       // 15: quillmesh.ChunkRequest
-	(*ChunkReply)(nil),         // 16: quillmesh.ChunkReply
-	(*ManifestRequest)(nil),    // 17: quillmesh.ManifestRequest
-	(*ManifestReply)(nil),      // 18: quillmesh.ManifestReply
-	(*PayloadPush)(nil),        // 19: quillmesh.PayloadPush
-	(*PayloadSaved)(nil),       // 20: quillmesh.PayloadSaved
-	(*ArchiveRequest)(nil),     // 21: quillmesh.ArchiveRequest
-	(*ArchiveReply)(nil),       // 22: quillmesh.ArchiveReply
-	(*IDRow)(nil),              // 23: quillmesh.IDRow
-	(*IDRequest)(nil),          // 24: quillmesh.IDRequest
-	(*IDReply)(nil),            // 25: quillmesh.IDReply
-	(*Document_Promise)(nil),   // 26: quillmesh.Document.Promise
-	(*Document_Candidate)(nil), // 27: quillmesh.Document.Candidate
-	(*Document_Fork)(nil),      // 28: quillmesh.Document.Fork
-	(*Document_Gap)(nil),       // 29: quillmesh.Document.Gap
-	(*Document_Title)(nil),     // 30: quillmesh.Document.Title
-	(*Document_Race)(nil),      // 31: quillmesh.Document.Race
-	(*Checkpoint_Seen)(nil),    // 32: quillmesh.Checkpoint.Seen
-	(*Decider_Asked)(nil),      // 33: quillmesh.Decider.Asked
-	(*ArchiveReply_Block)(nil), // 34: quillmesh.ArchiveReply.Block
-	(*View)(nil),               // 35: quillmesh.View
+	(*RemarkExtension)(nil),    // 6: quillmesh.RemarkExtension
+	(*Checkpoint)(nil),         // 7: quillmesh.Checkpoint
+	(*Decider)(nil),            // 8: quillmesh.Decider
+	(*NamedDocument)(nil),      // 9: quillmesh.NamedDocument
+	(*SnapshotRequest)(nil),    // 10: quillmesh.SnapshotRequest
+	(*Snapshot)(nil),           // 11: quillmesh.Snapshot
+	(*Listing)(nil),            // 12: quillmesh.Listing
+	(*RecordRequest)(nil),      // 13: quillmesh.RecordRequest
+	(*RecordReply)(nil),        // 14: quillmesh.RecordReply
+	(*Chunk)(nil),              // 15: quillmesh.Chunk
+	(*ChunkRequest)(nil),       // 16: quillmesh.ChunkRequest
+	(*ChunkReply)(nil),         // 17: quillmesh.ChunkReply
+	(*ManifestRequest)(nil),    // 18: quillmesh.ManifestRequest
+	(*ManifestReply)(nil),      // 19: quillmesh.ManifestReply
+	(*PayloadPush)(nil),        // 20: quillmesh.PayloadPush
+	(*PayloadSaved)(nil),       // 21: quillmesh.PayloadSaved
+	(*ArchiveRequest)(nil),     // 22: quillmesh.ArchiveRequest
+	(*ArchiveReply)(nil),       // 23: quillmesh.ArchiveReply
+	(*IDRow)(nil),              // 24: quillmesh.IDRow
+	(*IDRequest)(nil),          // 25: quillmesh.IDRequest
+	(*IDReply)(nil),            // 26: quillmesh.IDReply
+	(*Document_Promise)(nil),   // 27: quillmesh.Document.Promise
+	(*Document_Candidate)(nil), // 28: quillmesh.Document.Candidate
+	(*Document_Fork)(nil),      // 29: quillmesh.Document.Fork
+	(*Document_Gap)(nil),       // 30: quillmesh.Document.Gap
+	(*Document_Title)(nil),     // 31: quillmesh.Document.Title
+	(*Document_Race)(nil),      // 32: quillmesh.Document.Race
+	(*Document_Position)(nil),  // 33: quillmesh.Document.Position
+	(*Checkpoint_Seen)(nil),    // 34: quillmesh.Checkpoint.Seen
+	(*Decider_Asked)(nil),      // 35: quillmesh.Decider.Asked
+	(*ArchiveReply_Block)(nil), // 36: quillmesh.ArchiveReply.Block
+	(*View)(nil),               // 37: quillmesh.View
 }
 var file_internal_core_pb_state_proto_depIdxs = []int32{
 	0,  // 0: quillmesh.Segment.chunk:type_name -> quillmesh.ChunkRef
 	0,  // 1: quillmesh.Segment.payloads:type_name -> quillmesh.ChunkRef
 	0,  // 2: quillmesh.Manifest.image:type_name -> quillmesh.ChunkRef
 	1,  // 3: quillmesh.Manifest.tail:type_name -> quillmesh.Segment
-	26, // 4: quillmesh.Document.promises:type_name -> quillmesh.Document.Promise
-	27, // 5: quillmesh.Document.candidates:type_name -> quillmesh.Document.Candidate
-	28, // 6: quillmesh.Document.forks:type_name -> quillmesh.Document.Fork
+	27, // 4: quillmesh.Document.promises:type_name -> quillmesh.Document.Promise
+	28, // 5: quillmesh.Document.candidates:type_name -> quillmesh.Document.Candidate
+	29, // 6: quillmesh.Document.forks:type_name -> quillmesh.Document.Fork
 	2,  // 7: quillmesh.Document.manifest:type_name -> quillmesh.Manifest
-	29, // 8: quillmesh.Document.gap:type_name -> quillmesh.Document.Gap
-	30, // 9: quillmesh.Document.titles:type_name -> quillmesh.Document.Title
+	30, // 8: quillmesh.Document.gap:type_name -> quillmesh.Document.Gap
+	31, // 9: quillmesh.Document.titles:type_name -> quillmesh.Document.Title
 	4,  // 10: quillmesh.Document.settings:type_name -> quillmesh.Setting
-	31, // 11: quillmesh.Document.races:type_name -> quillmesh.Document.Race
-	32, // 12: quillmesh.Checkpoint.seen:type_name -> quillmesh.Checkpoint.Seen
-	7,  // 13: quillmesh.Checkpoint.decider:type_name -> quillmesh.Decider
-	4,  // 14: quillmesh.Checkpoint.settings:type_name -> quillmesh.Setting
-	33, // 15: quillmesh.Decider.asked:type_name -> quillmesh.Decider.Asked
-	3,  // 16: quillmesh.NamedDocument.document:type_name -> quillmesh.Document
-	5,  // 17: quillmesh.NamedDocument.tombstone:type_name -> quillmesh.Tombstone
-	35, // 18: quillmesh.Snapshot.view:type_name -> quillmesh.View
-	8,  // 19: quillmesh.Snapshot.documents:type_name -> quillmesh.NamedDocument
-	12, // 20: quillmesh.RecordReply.request:type_name -> quillmesh.RecordRequest
-	8,  // 21: quillmesh.RecordReply.documents:type_name -> quillmesh.NamedDocument
-	0,  // 22: quillmesh.Chunk.ref:type_name -> quillmesh.ChunkRef
-	14, // 23: quillmesh.ChunkRequest.chunks:type_name -> quillmesh.Chunk
-	14, // 24: quillmesh.ChunkReply.chunks:type_name -> quillmesh.Chunk
-	2,  // 25: quillmesh.ManifestReply.manifest:type_name -> quillmesh.Manifest
-	1,  // 26: quillmesh.ManifestReply.history:type_name -> quillmesh.Segment
-	14, // 27: quillmesh.PayloadPush.chunk:type_name -> quillmesh.Chunk
-	0,  // 28: quillmesh.PayloadSaved.ref:type_name -> quillmesh.ChunkRef
-	34, // 29: quillmesh.ArchiveReply.blocks:type_name -> quillmesh.ArchiveReply.Block
-	23, // 30: quillmesh.IDRequest.rows:type_name -> quillmesh.IDRow
-	23, // 31: quillmesh.IDReply.rows:type_name -> quillmesh.IDRow
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	32, // 11: quillmesh.Document.races:type_name -> quillmesh.Document.Race
+	33, // 12: quillmesh.Document.positions:type_name -> quillmesh.Document.Position
+	34, // 13: quillmesh.Checkpoint.seen:type_name -> quillmesh.Checkpoint.Seen
+	8,  // 14: quillmesh.Checkpoint.decider:type_name -> quillmesh.Decider
+	4,  // 15: quillmesh.Checkpoint.settings:type_name -> quillmesh.Setting
+	35, // 16: quillmesh.Decider.asked:type_name -> quillmesh.Decider.Asked
+	3,  // 17: quillmesh.NamedDocument.document:type_name -> quillmesh.Document
+	5,  // 18: quillmesh.NamedDocument.tombstone:type_name -> quillmesh.Tombstone
+	37, // 19: quillmesh.Snapshot.view:type_name -> quillmesh.View
+	9,  // 20: quillmesh.Snapshot.documents:type_name -> quillmesh.NamedDocument
+	13, // 21: quillmesh.RecordReply.request:type_name -> quillmesh.RecordRequest
+	9,  // 22: quillmesh.RecordReply.documents:type_name -> quillmesh.NamedDocument
+	0,  // 23: quillmesh.Chunk.ref:type_name -> quillmesh.ChunkRef
+	15, // 24: quillmesh.ChunkRequest.chunks:type_name -> quillmesh.Chunk
+	15, // 25: quillmesh.ChunkReply.chunks:type_name -> quillmesh.Chunk
+	2,  // 26: quillmesh.ManifestReply.manifest:type_name -> quillmesh.Manifest
+	1,  // 27: quillmesh.ManifestReply.history:type_name -> quillmesh.Segment
+	15, // 28: quillmesh.PayloadPush.chunk:type_name -> quillmesh.Chunk
+	0,  // 29: quillmesh.PayloadSaved.ref:type_name -> quillmesh.ChunkRef
+	36, // 30: quillmesh.ArchiveReply.blocks:type_name -> quillmesh.ArchiveReply.Block
+	24, // 31: quillmesh.IDRequest.rows:type_name -> quillmesh.IDRow
+	24, // 32: quillmesh.IDReply.rows:type_name -> quillmesh.IDRow
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_pb_state_proto_init() }
@@ -2851,7 +2998,7 @@ func file_internal_core_pb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_pb_state_proto_rawDesc), len(file_internal_core_pb_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   35,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

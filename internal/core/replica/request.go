@@ -26,6 +26,8 @@ type (
 	Staleness   = service.Staleness
 	List        = service.List
 	Summaries   = service.Summaries
+	Changes     = service.Changes
+	Announce    = service.Announce
 	Ledger      = service.Ledger
 	Totals      = service.Totals
 	Holds       = service.Holds

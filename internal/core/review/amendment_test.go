@@ -3,6 +3,7 @@ package review
 import (
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -60,7 +61,7 @@ func TestAmendmentsGiveOneRemarkInAnyOrderAndInternalWins(t *testing.T) {
 			continue
 		}
 		got := listed[0].Remark
-		if got != twice[0].Remark || got.Revision != len(all) || listed[0].Resolved {
+		if !reflect.DeepEqual(got, twice[0].Remark) || got.Revision != len(all) || listed[0].Resolved {
 			t.Fatalf("seed %d: one site has %+v, and another %+v", seed, listed[0], twice[0])
 		}
 		knewOfAllInternal := func(seen []int) bool {

@@ -17,6 +17,8 @@ type Remark struct {
 	UnixMS int64
 	Text   string
 	Extra  string // means nothing here. It keeps what a Word file said of the remark.
+	// Mentions names those whom it calls on.
+	Mentions []string
 	// Follows is how many replies its thread had before it. That puts it after each of them, whatever the clocks say.
 	Follows int
 	// External lets it go to the other side. A reply goes only with its comment.

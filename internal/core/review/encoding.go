@@ -4,7 +4,10 @@ import (
 	"encoding/binary"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
 	"quillmesh.dev/quillmesh/internal/core/document"
+	"quillmesh.dev/quillmesh/internal/core/pb"
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
@@ -161,7 +164,7 @@ func (m *Remark) encode(comment, quote, covers string) string {
 	w.Text(m.Text)
 	w.Text(m.Extra)
 	w.Text(quote)
-	w.EmptyExtension()
+	pb.Write(&w, &pb.RemarkExtension{Mentions: m.Mentions})
 	w.Count(m.Follows)
 	w.Bool(m.External)
 	w = append(w, covers...)
@@ -179,7 +182,12 @@ func decodeRemark(data string) (m Remark, quote, covers string) {
 	m.Text, rest = cutText(rest[before-len(r.Rest()):])
 	m.Extra, rest = cutText(rest)
 	quote, rest = cutText(rest)
-	_, rest = cutText(rest)     // the extension
+	extension, rest := cutText(rest)
+	if extension != "" {
+		var later pb.RemarkExtension
+		_ = proto.Unmarshal([]byte(extension), &later) // This package wrote it.
+		m.Mentions = later.Mentions
+	}
 	m.External = m.IsFromFile() // Up to format 11, a remark does not say.
 	if r = wire.NewReader([]byte(rest)); len(r.Rest()) > 0 {
 		m.Follows = int(r.Uint())

@@ -88,6 +88,8 @@ func MakerOf(id string) (maker string, found bool) {
 	return ImportID, name == ImportedChangePrefix || name == ImportedCommentPrefix
 }
 
+func hasAct(id string) bool { return strings.Contains(id, separator) }
+
 // ParseID gives the act of an edit, and the ID by which clients know its subject. A client's own edit has no act, and is its own subject.
 func ParseID(id string) (act Act, subject string) {
 	name, rest, found := strings.Cut(id, separator)

@@ -16,7 +16,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
-// Request is one of *Edit, *Import, *Verdict, *Create, *Read, *History, *Staleness, *Barrier, *List, *Summaries, *Ledger, *Totals, *Holds, *PoolRequest, *Get, *Set, *Erase, *Lapsed and *Decisions.
+// Request is one of *Edit, *Import, *Verdict, *Create, *Read, *History, *Staleness, *Barrier, *List, *Summaries, *Changes, *Announce, *Ledger, *Totals, *Holds, *PoolRequest, *Get, *Set, *Erase, *Lapsed and *Decisions.
 // Each gets exactly one Answer, within Config.Patience, unless the replica is thrown away.
 type Request interface {
 	// try answers the request or logs an entry for it, and returns nil;
@@ -61,6 +61,8 @@ type Edit struct {
 	IsComparison bool
 	// TakesBack is set by a restore, and logged as document.FactTakesBack.
 	TakesBack string
+	// Mentions are those of a comment or a reply, for its followers. They need wire.Events.
+	Mentions []string
 	// Digest is set for a suggestion or a comment. Their pins hold a time, and so differ between copies of one request.
 	// It is a hash of that request, and takes the place of the base and the body in telling a retry from another edit.
 	Digest string
@@ -175,6 +177,8 @@ type Answer struct {
 	Dropped    mesh.SiteSet // likewise
 	Verdicts   []review.Act
 	IDsGivenUp bool // an override may have given up some of the document's, and so some of its Verdicts
+
+	ChangePage *ChangePage
 
 	Reading   *Reading
 	Past      *Past

@@ -85,6 +85,9 @@ type Config struct {
 	Fail      func(error) // is told of a disk that cannot be read
 
 	LoggedPayloads func() map[chunk.ID]bool // as for history.Config
+	Saved          func() mesh.Vector       // the entries that the checkpoint on the disk has applied
+	// KeptOf is how many of an earlier timeline's entries the present view carries on.
+	KeptOf func(document.Timeline) (kept mesh.Vector, isEarlier bool)
 
 	Patience     time.Duration // of a request
 	Retry        time.Duration // after which a request stops waiting for other sites, if none is heard
@@ -371,7 +374,7 @@ func (s *Service) outOfPatience(c *call) bool {
 		} else {
 			patience -= request.Waited
 		}
-	case *Staleness, *Barrier:
+	case *Staleness, *Barrier, *Changes:
 		patience /= 2
 	}
 	return s.now().Sub(c.arrived) >= patience

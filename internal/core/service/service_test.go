@@ -91,7 +91,7 @@ func (r *rig) open(disk kv.Disk, resources *document.Resources) {
 	machine, err := state.Open(state.Config{
 		Account: pool.NewAccount(0, 0, 1000),
 		Docs: document.Config{
-			Tables: document.Tables{Disk: disk, Records: kv.Table("d"), Gaps: kv.Table("g"), Segments: kv.Table("h"), Data: kv.Table("k"), Index: kv.Table("I"), Listing: kv.Table("n"), Tombstones: kv.Table("x"), Erasing: kv.Table("y")},
+			Tables: document.Tables{Disk: disk, Records: kv.Table("d"), Gaps: kv.Table("g"), Segments: kv.Table("h"), Data: kv.Table("k"), Index: kv.Table("I"), Listing: kv.Table("n"), Changes: kv.Table("C"), Tombstones: kv.Table("x"), Erasing: kv.Table("y")},
 			Tuning: document.Tuning{MinReplay: time.Hour, MaxBacklog: 100, WindowEdits: 500}, // No time is allowed inline, so every merge is a job.
 			Node:   resources, Start: r.jobs.Add, Listener: r.Listener(),
 		},

@@ -29,6 +29,7 @@ const (
 	hashesEdit
 	hashesDigest
 	signsReceipt
+	keysCursors
 )
 
 var versionEncoding = base64.RawURLEncoding.Strict()

@@ -139,7 +139,7 @@ func (m *Machine) Apply(site mesh.Site, e *entry.Entry) error {
 	m.applied[site]++
 	m.seen[site] = m.seen[site].Join(e.Seen)
 	m.Account.Apply(site, e.Op)
-	if m.applyErasure(e) {
+	if m.applyErasure(site, e) {
 		return nil
 	}
 	switch e.Kind {
@@ -151,6 +151,8 @@ func (m *Machine) Apply(site mesh.Site, e *entry.Entry) error {
 		e.Duplicate = !m.create(e.Doc) && !e.InRecord
 		if e.InRecord {
 			m.documents++
+		} else {
+			m.Docs.NoteChange(m.Docs.Get(e.Doc), e.News(), site, m)
 		}
 	case entry.Appoint:
 		m.Decider.Appoint(e.Members.First())
@@ -166,7 +168,7 @@ func (m *Machine) Apply(site mesh.Site, e *entry.Entry) error {
 			return m.applyToDocument(site, e)
 		}
 		m.Settings = m.Settings.With(e.Setting)
-	case entry.Edit, entry.OldestBase, entry.PlaceLegalHold, entry.LiftLegalHold:
+	case entry.Edit, entry.OldestBase, entry.PlaceLegalHold, entry.LiftLegalHold, entry.Announce:
 		return m.applyToDocument(site, e)
 	}
 	return nil
@@ -210,7 +212,7 @@ func (m *Machine) applyToDocument(site mesh.Site, e *entry.Entry) error {
 		return fmt.Errorf("%w: entry %d of site %d comes before its document or its base", ErrBadEntry, m.applied[site], site)
 	case e.InRecord && e.Kind == entry.Edit:
 		m.passOver(d, e)
-	case e.InRecord:
+	case e.InRecord, e.Kind == entry.Announce:
 	case e.Kind == entry.OldestBase:
 		m.Docs.ApplyPromise(d, site, e.Edit.Base, m.members, m)
 	case e.Kind == entry.Set:
@@ -224,12 +226,15 @@ func (m *Machine) applyToDocument(site mesh.Site, e *entry.Entry) error {
 	default:
 		m.applyEdit(d, e)
 	}
+	if !e.InRecord {
+		m.Docs.NoteChange(d, e.News(), site, m)
+	}
 	return nil
 }
 
 // applyErasure reports whether the entry's document is erased, by this entry or before it. Only an edit's charge then remains to be applied.
 // A redacted edit erases too. Its erasure may come later in the logs, and no reader may see the text with that edit left out.
-func (m *Machine) applyErasure(e *entry.Entry) bool {
+func (m *Machine) applyErasure(site mesh.Site, e *entry.Entry) bool {
 	if e.Doc == "" {
 		return false
 	}
@@ -237,6 +242,11 @@ func (m *Machine) applyErasure(e *entry.Entry) bool {
 	if e.Kind == entry.Erase || e.Redacted && !e.Erased {
 		m.erase(e.Doc)
 		e.Erased = true
+	}
+	if e.Kind == entry.Erase {
+		var position mesh.Vector
+		position[site] = m.applied[site]
+		m.Docs.NoteErasure(e.Doc, position)
 	}
 	if e.Erased && e.Record != nil {
 		m.chargeOnce(e)

@@ -23,7 +23,7 @@ func open(t *testing.T) *Machine {
 	m, err := Open(Config{
 		Account: pool.NewAccount(0, 0, 1000),
 		Docs: document.Config{
-			Tables: document.Tables{Disk: disk, Records: kv.Table("d"), Gaps: kv.Table("g"), Listing: kv.Table("n"), Tombstones: kv.Table("x"), Erasing: kv.Table("y")},
+			Tables: document.Tables{Disk: disk, Records: kv.Table("d"), Gaps: kv.Table("g"), Listing: kv.Table("n"), Changes: kv.Table("C"), Tombstones: kv.Table("x"), Erasing: kv.Table("y")},
 			Node:   document.NewResources(1<<30, func() time.Duration { return 0 }), Listener: nobody{},
 		},
 		Archive: dedup.Config{Tables: dedup.Tables{Disk: disk, Archived: kv.Table("a")}},

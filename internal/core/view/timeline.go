@@ -85,6 +85,18 @@ func (v *View) Follows(later, earlier Timeline) bool {
 	return place(earlier) >= 0 && place(later) >= place(earlier)
 }
 
+// KeptOf is how much of the logs v's history has carried on ever since it left a timeline.
+func (v *View) KeptOf(timeline Timeline) (kept mesh.Vector, left bool) {
+	for _, f := range v.Forks {
+		if left {
+			kept = kept.Meet(f.Kept)
+		} else if f.From == timeline {
+			kept, left = f.Kept, true
+		}
+	}
+	return kept, left
+}
+
 // sharedWith is how many of the entries that are committed in v are the same entries in a later view.
 func (v *View) sharedWith(later *View) mesh.Vector {
 	shared := later.Start

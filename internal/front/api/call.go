@@ -90,6 +90,18 @@ func (c *call) beginFile(contentType string) {
 	c.markHeaders()
 }
 
+// beginEventStream sets the headers of server-sent events.
+func (c *call) beginEventStream() {
+	h := c.w.Header()
+	h.Set("Content-Type", "text/event-stream")
+	h.Set("Cache-Control", "no-store")
+	h.Set("X-Accel-Buffering", "no")
+	if c.r.ProtoMajor == 1 {
+		// A stream ends with its connection, so it needs no chunks, which would make three writes of one.
+		h.Set("Transfer-Encoding", "identity")
+	}
+}
+
 // reply answers 200. A failed write means that the client has gone, which is nobody's error.
 func (c *call) reply(answer any) error {
 	c.begin()

@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"math"
+	"slices"
 
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/ops/reviews"
@@ -10,14 +11,15 @@ import (
 )
 
 type commentRequest struct {
-	ID       string `json:"id" jsonschema:"chosen as an edit's is, and not that of any edit"`
-	Text     string `json:"text"`
-	Base     string `json:"base,omitzero" jsonschema:"the version that from and to refer to; not for a reply"`
-	From     *int   `json:"from,omitzero"`
-	To       *int   `json:"to,omitzero"`
-	ReplyTo  string `json:"reply_to,omitzero" jsonschema:"the ID of a comment"`
-	External bool   `json:"external,omitzero" jsonschema:"lets it go to the other side in a Word file; not for an agent"`
-	Author   string `json:"author,omitzero" jsonschema:"with security on, only the credential's name"`
+	ID       string   `json:"id" jsonschema:"chosen as an edit's is, and not that of any edit"`
+	Text     string   `json:"text"`
+	Base     string   `json:"base,omitzero" jsonschema:"the version that from and to refer to; not for a reply"`
+	From     *int     `json:"from,omitzero"`
+	To       *int     `json:"to,omitzero"`
+	ReplyTo  string   `json:"reply_to,omitzero" jsonschema:"the ID of a comment"`
+	Mentions []string `json:"mentions,omitempty" jsonschema:"up to 20 names of people or agents, whose events then have it under to=me"`
+	External bool     `json:"external,omitzero" jsonschema:"lets it go to the other side in a Word file; not for an agent"`
+	Author   string   `json:"author,omitzero" jsonschema:"with security on, only the credential's name"`
 }
 
 type commentAnswer struct {
@@ -47,8 +49,8 @@ func (s *server) comment(c *call) error {
 
 func (c *call) checkedComment(r commentRequest) (reviews.Comment, error) {
 	author, err := c.who.writer(r.ID, r.Author)
-	comment := reviews.Comment{Doc: c.doc, ID: r.ID, Author: author, Text: r.Text, ReplyTo: r.ReplyTo, External: r.External}
-	if err != nil {
+	comment := reviews.Comment{Doc: c.doc, ID: r.ID, Author: author, Text: r.Text, ReplyTo: r.ReplyTo, External: r.External, Mentions: r.Mentions}
+	if err = cmp.Or(err, checkMentions(r.Mentions)); err != nil {
 		return comment, err
 	}
 	switch {
@@ -63,6 +65,20 @@ func (c *call) checkedComment(r commentRequest) (reviews.Comment, error) {
 	}
 	comment.Base, comment.Range = r.Base, review.Range{From: min(*r.From, maxOffset), To: min(*r.To, maxOffset)}
 	return comment, nil
+}
+
+const maxMentions = 20
+
+func checkMentions(names []string) error {
+	if len(names) > maxMentions || slices.Contains(names, "") {
+		return problem.New(problem.BadRequest, "mentions may have up to %d names, none of them empty", maxMentions)
+	}
+	for _, name := range names {
+		if err := checkPerson("a name in mentions", name); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 type amendRequest struct {

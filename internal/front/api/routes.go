@@ -34,6 +34,7 @@ type feature struct {
 func (s *server) features() []feature {
 	return []feature{
 		{"Documents", s.documentRoutes()},
+		{"Events", s.eventRoutes()},
 		{"Agents' tools", s.agentRoutes()},
 		{"Suggestions, conflicts and comments", s.reviewRoutes()},
 		{"Word files and negotiation", s.wordRoutes()},

@@ -39,6 +39,7 @@ type Edit struct {
 	IsPlanned    bool         // see service.Edit
 	IsComparison bool         // likewise
 	TakesBack    string       // likewise, and is not passed between nodes
+	Mentions     []string     // likewise
 	Digest       string       // of a suggestion or a comment: see service.Edit
 	Names        []string     // is not passed between nodes
 	Absent       mesh.SiteSet // see service.Edit. It is not passed either.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/core/review"
@@ -11,6 +12,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/ops/docs"
 	"quillmesh.dev/quillmesh/internal/problem"
+	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 // Comment is a remark about a range of the text at Base, or else a reply.
@@ -22,6 +24,7 @@ type Comment struct {
 	Range    review.Range
 	ReplyTo  string
 	External bool
+	Mentions []string `json:",omitempty"`
 }
 
 // Resolution marks a comment as dealt with, or reopens it.
@@ -44,9 +47,17 @@ var (
 	errReplyMade = errors.New("the reply has been made")
 )
 
+// comment checks the format at the node that took the request, since a host of the last release would drop the mentions.
+func (o *Ops) comment(ctx context.Context, c Comment) (docs.Ack, error) {
+	if why := o.node.Format().Require(wire.Events); why != nil && len(c.Mentions) > 0 {
+		return docs.Ack{}, why
+	}
+	return methodComment.On(ctx, o.node, c.Doc, c)
+}
+
 func (o *Ops) commentHere(ctx context.Context, c Comment) (ack docs.Ack, err error) {
-	edit := docs.Edit{Doc: c.Doc, ID: c.ID, Author: c.Author, Base: c.Base, Digest: c.digest()}
-	remark := review.Remark{ID: c.ID, Author: c.Author, UnixMS: o.node.StampMS(), Text: c.Text, External: c.External}
+	edit := docs.Edit{Doc: c.Doc, ID: c.ID, Author: c.Author, Base: c.Base, Digest: c.digest(), Mentions: c.Mentions}
+	remark := review.Remark{ID: c.ID, Author: c.Author, UnixMS: o.node.StampMS(), Text: c.Text, External: c.External, Mentions: c.Mentions}
 	if c.ReplyTo == "" {
 		return o.record(ctx, edit, func(view *replica.Reading, edit *docs.Edit) error {
 			anchor(review.Comment{Remark: remark, Range: c.Range}, view, edit)
@@ -62,7 +73,8 @@ func (o *Ops) commentHere(ctx context.Context, c Comment) (ack docs.Ack, err err
 	ack, err = o.record(ctx, edit, func(view *replica.Reading, edit *docs.Edit) error {
 		// A reply has no base of its own, so only the text can tell a retry whose record an override has given up.
 		switch made, comment, found := review.FrozenTextOf(view.Text, view.At).Reply(c.ID); {
-		case found && comment == thread.Comment && docs.IsSamePerson(made.Author, c.Author) && made.Text == c.Text && made.External == c.External:
+		case found && comment == thread.Comment && docs.IsSamePerson(made.Author, c.Author) && made.Text == c.Text && made.External == c.External &&
+			slices.Equal(made.Mentions, c.Mentions):
 			return errReplyMade
 		case found:
 			return errReplyID
@@ -95,6 +107,9 @@ func anchor(c review.Comment, view *replica.Reading, edit *docs.Edit) {
 
 // digest is the same for an internal comment as for one of format 11, whose retry may still come.
 func (c Comment) digest() string {
+	if len(c.Mentions) > 0 {
+		return docs.Digest(c.Text, c.Base, c.Range, c.ReplyTo, c.External, c.Mentions)
+	}
 	if c.External {
 		return docs.Digest(c.Text, c.Base, c.Range, c.ReplyTo, c.External)
 	}

@@ -102,6 +102,8 @@ type Reply struct {
 	FromFile bool   `json:"from_file" jsonschema:"it came in a Word file, so nobody can change it"`
 	Revision int    `json:"revision" jsonschema:"how often its author has changed it"`
 	InDoubt  bool   `json:"in_doubt,omitzero" jsonschema:"its file may have been another deal's, so any person may say whether it is external"`
+
+	Mentions []string `json:"mentions,omitempty"`
 }
 
 type Thread struct {
@@ -182,7 +184,7 @@ func (o *Ops) suggestionsHere(ctx context.Context, q ReviewListing) (result Sugg
 
 func (o *Ops) commentsHere(ctx context.Context, q ReviewListing) (result Comments, err error) {
 	replyOf := func(m review.Remark) Reply {
-		return Reply{BylineOf(m.ID, m.Author, m.UnixMS), m.Text, m.External, m.IsFromFile(), m.Revision, m.InDoubt}
+		return Reply{BylineOf(m.ID, m.Author, m.UnixMS), m.Text, m.External, m.IsFromFile(), m.Revision, m.InDoubt, m.Mentions}
 	}
 	result.ReviewPage, err = o.ReadReview(ctx, q, func(t review.Text, page *review.Page) {
 		for _, c := range t.Comments(page) {

@@ -16,7 +16,7 @@ var (
 	ConflictsOp = dispatch.AtHost(79, dispatch.Reads, func(q ReviewListing) string { return q.Doc }, (*Ops).conflictsHere)
 
 	// CommentOp is as durable as an edit, and like one is made once under its ID.
-	CommentOp = dispatch.AtHost(73, dispatch.Changes, func(q Comment) string { return q.Doc }, (*Ops).commentHere)
+	CommentOp = dispatch.Declare(dispatch.Changes, (*Ops).comment)
 	// AmendOp is as durable as an edit, and follows every amendment that was acknowledged anywhere before it.
 	AmendOp = dispatch.AtHost(76, dispatch.Changes, func(q Amendment) string { return q.Doc }, (*Ops).amendHere)
 	// ResolveOp does nothing to a comment that is already as it asks.
@@ -27,5 +27,6 @@ var (
 
 // What the nodes of a site ask of each other for this package.
 var (
+	methodComment = node.Declare(73, (*Ops).commentHere)
 	methodPropose = node.Declare(70, (*Ops).ProposeHere).Versioned()
 )

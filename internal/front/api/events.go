@@ -1,0 +1,197 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"quillmesh.dev/quillmesh/internal/core/change"
+	"quillmesh.dev/quillmesh/internal/front/conns"
+	"quillmesh.dev/quillmesh/internal/ops/follow"
+)
+
+type eventsAnswer struct {
+	Events []follow.Event `json:"events"`
+	Next   string         `json:"next" jsonschema:"the cursor for the next request, at any node and at any later time"`
+	More   bool           `json:"more" jsonschema:"ask again at once: the page is full, or its time ran out"`
+	Stale  bool           `json:"stale"`
+}
+
+var eventParameters = []parameter{
+	{"after", "string", "a cursor; without one, events start now"},
+	pageSizeParameter,
+	{"kinds", "string", "only these, with commas between: created, changed, comment, suggestion, decision, turn, erased"},
+	{"matter", "string", "only this matter's documents"},
+	{"to", "string", "me: only comments that mention the caller"},
+	{"team", "string", "me: only the matters whose teams have the caller; with to, either"},
+	{"author", "string", "who me is, without security"},
+}
+
+// eventBytes is about the most that an event takes in memory.
+const eventBytes = 512
+
+func (s *server) events(c *call) error {
+	query, err := c.eventQuery()
+	if err != nil {
+		return err
+	}
+	if strings.Contains(c.r.Header.Get("Accept"), "text/event-stream") {
+		// An EventSource reconnects to the URL that it began with, and says here how far it has come since.
+		query.After = cmp.Or(c.r.Header.Get("Last-Event-ID"), query.After)
+		return s.streamEvents(c, query)
+	}
+	page, err := follow.PageOp.Do(&c.req, query)
+	if err == nil {
+		err = c.chargeAnswer(len(page.Events) * eventBytes)
+	}
+	if err != nil {
+		return err
+	}
+	c.restsOn(time.Since(page.AsOf))
+	return c.reply(eventsAnswer{c.visible(page.Events), page.Next(), page.More, c.stale()})
+}
+
+// visible is asked just before events are written, since a wall may have come after they were read.
+func (c *call) visible(events []follow.Event) []follow.Event {
+	return slices.DeleteFunc(events, func(e follow.Event) bool { return e.Doc != "" && !c.who.sees(e.Doc) })
+}
+
+func (c *call) eventQuery() (follow.Query, error) {
+	q := c.query()
+	query := follow.Query{
+		After: q.Get("after"), Limit: q.pageSize(), Kinds: q.kinds(), Matter: q.Get("matter"), ToMe: q.isMe("to"), Team: q.isMe("team"),
+		Me: q.Get("author"), Caller: c.who.name(), Sees: c.who.sees,
+	}
+	if q.Has("matter") && checkName("matter", query.Matter) != nil {
+		return query, checkName("matter", query.Matter)
+	}
+	if credential := c.who.credential; credential != nil {
+		if _, err := c.who.actor(query.Me); err != nil {
+			return query, err
+		}
+		query.Me, query.Groups = credential.Name, credential.Groups
+	}
+	if (query.ToMe || query.Team) && query.Me == "" {
+		q.refuse("this cluster has no security, so it cannot tell who me is: give your name as author")
+	}
+	return query, cmp.Or(q.err, checkPerson("author", query.Me))
+}
+
+func (q *query) isMe(name string) bool {
+	if q.Has(name) && q.Get(name) != "me" {
+		q.refuse("%s can only be me", name)
+	}
+	return q.Has(name)
+}
+
+func (q *query) kinds() (kinds change.Kinds) {
+	if !q.Has("kinds") {
+		return change.Told
+	}
+	for name := range strings.SplitSeq(strings.Join(q.Values["kinds"], ","), ",") {
+		if kind, known := change.Named(name); known {
+			kinds |= change.KindsOf(kind)
+		} else if name != follow.Reset {
+			q.refuse("kinds has %q: give some of created, changed, comment, suggestion, decision, turn and erased, with commas between", name)
+		}
+	}
+	return kinds
+}
+
+const (
+	// statusEvery is well within the promised 15 s.
+	statusEvery = 10 * time.Second
+	// cursorEvery spares a busy stream: a cursor is as long as twenty events.
+	cursorEvery = time.Second
+	// eventsPerWrite bounds what waits for a slow client after its rights were checked.
+	eventsPerWrite = 64
+)
+
+func (s *server) streamEvents(c *call, query follow.Query) error {
+	if !conns.MayStay(c.r.Context()) {
+		return errNoRoomToStay
+	}
+	ctx, cancel := context.WithCancel(c.r.Context())
+	defer cancel()
+	defer context.AfterFunc(s.life, cancel)()
+	source, err := follow.StreamOp.Do(&c.req, query)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	c.beginEventStream()
+	if c.r.Method == http.MethodHead {
+		return nil
+	}
+	out := eventStream{call: c, out: patientWriter{w: c.w}}
+	status := time.NewTimer(statusEvery)
+	defer status.Stop()
+	for isDue := true; ctx.Err() == nil; {
+		page, _ := source.Take(ctx) // After an error it has no events, and is stale. The source wakes it to try again.
+		if len(page.Events) > 0 || isDue {
+			statusIn, err := out.send(page, isDue)
+			if err != nil {
+				break
+			}
+			if statusIn != 0 {
+				status.Reset(statusIn)
+			}
+		}
+		select {
+		case <-source.Wake():
+			isDue = false
+		case <-status.C:
+			isDue = true
+		case <-ctx.Done():
+		}
+	}
+	c.out.harmless = true
+	return nil
+}
+
+// eventStream writes server-sent events. It writes at the times of the caller's own events and of a clock, and never for one that is hidden.
+type eventStream struct {
+	call     *call
+	out      patientWriter
+	cursorAt time.Time // when it last gave one
+}
+
+// send writes a page's events, with its cursor on the last if that is due. It returns the time until the next status, or 0 if it wrote nothing.
+func (s *eventStream) send(page follow.Page, withStatus bool) (statusIn time.Duration, err error) {
+	var data []byte
+	for events := range slices.Chunk(page.Events, eventsPerWrite) {
+		if _, err := s.out.Write(data); err != nil {
+			return 0, err
+		}
+		data = data[:0]
+		for _, e := range s.call.visible(events) {
+			data, statusIn = appendEvent(data, e.Kind, e), cursorEvery
+		}
+	}
+	if withStatus {
+		data = appendEvent(data, "status", struct {
+			Stale bool `json:"stale"`
+		}{stalenessOf(time.Since(page.AsOf)).Stale})
+	}
+	if len(data) > 0 && (withStatus || time.Since(s.cursorAt) >= cursorEvery) {
+		data = append(append(append(data[:len(data)-1], "id: "...), page.Next()...), "\n\n"...)
+		s.cursorAt, statusIn = time.Now(), statusEvery
+	}
+	if statusIn == 0 {
+		return 0, nil
+	}
+	if _, err := s.out.Write(data); err != nil {
+		return 0, err
+	}
+	return statusIn, http.NewResponseController(s.out.w).Flush()
+}
+
+func appendEvent(to []byte, name string, data any) []byte {
+	encoded, _ := json.Marshal(data) // Our own plain types.
+	return append(append(append(append(append(to, "event: "...), name...), "\ndata: "...), encoded...), "\n\n"...)
+}

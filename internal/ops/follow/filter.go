@@ -1,0 +1,75 @@
+package follow
+
+import (
+	"slices"
+	"strings"
+
+	"quillmesh.dev/quillmesh/internal/core/change"
+	"quillmesh.dev/quillmesh/internal/node/events"
+)
+
+// Query chooses events.
+type Query struct {
+	After  string // a cursor, or "" to start now
+	Limit  int    // of a page
+	Kinds  change.Kinds
+	Matter string // if it is set, only that one's documents count
+	// ToMe takes the comments that mention Me, and Team the documents of the matters whose teams have Me or one of Groups. Together they take either.
+	ToMe, Team bool
+	Me         string
+	Groups     []string
+
+	Caller string
+	// Sees is asked about every change, so that none behind a wall takes up room. Whoever delivers an event must ask again.
+	Sees func(doc string) bool
+}
+
+// These are the topics by which the hub finds the followers of a change.
+type (
+	inMatter  string
+	mentioned string
+)
+
+func (o *Ops) matterOf(doc string) string {
+	if matter, _, found := strings.Cut(doc, "."); found {
+		return matter
+	}
+	return ""
+}
+
+func (o *Ops) topicsOf(c *change.Change) (topics []events.Topic) {
+	if matter := o.matterOf(c.Doc); matter != "" {
+		topics = append(topics, inMatter(matter))
+	}
+	for _, name := range c.Mentions {
+		topics = append(topics, mentioned(name))
+	}
+	return topics
+}
+
+// topics has one of those of every change that the query wants.
+func (q *Query) topics() (topics []events.Topic) {
+	switch {
+	case q.Matter != "":
+		return []events.Topic{inMatter(q.Matter)}
+	case !q.ToMe && !q.Team:
+		return []events.Topic{events.Everything{}}
+	}
+	if q.ToMe {
+		topics = append(topics, mentioned(change.Fold(q.Me)), mentioned(change.Anyone))
+	}
+	return topics
+}
+
+func (o *Ops) filterOf(q *Query) events.Filter {
+	kinds, me := q.Kinds, change.Fold(q.Me)
+	if q.ToMe && !q.Team {
+		kinds &= change.KindsOf(change.Comment)
+	}
+	isMine := func(c *change.Change) bool {
+		return q.ToMe && (slices.Contains(c.Mentions, me) || slices.Contains(c.Mentions, change.Anyone))
+	}
+	return events.Filter{Kinds: kinds, Wanted: func(c *change.Change) bool {
+		return (q.Matter == "" || o.matterOf(c.Doc) == q.Matter) && (!q.ToMe && !q.Team || isMine(c)) && q.Sees(c.Doc)
+	}}
+}
