@@ -32,6 +32,7 @@ var described = []struct {
 	{Document{}, []any{rest.ReadAnswer{}}},
 	{Edit{}, []any{rest.EditRequest{}}},
 	{Error{}, []any{rest.ProblemAnswer{}}},
+	{EventPage{}, []any{rest.EventsAnswer{}}},
 	{Found{}, []any{rest.SearchAnswer{}}},
 	{HistoryEntry{}, []any{rest.HistoryEntry{}}},
 	{HoldPage{}, []any{rest.HoldsAnswer{}}},

@@ -97,6 +97,8 @@ type Remark struct {
 	FromFile bool `json:"from_file"`         // it came in a Word file, so nobody can change it
 	Revision int  `json:"revision"`          // how often its author has changed it
 	InDoubt  bool `json:"in_doubt,omitzero"` // its file may have been another deal's, so any person may set External
+
+	Mentions []string `json:"mentions,omitempty"`
 }
 
 // Comment is a remark about a range, which is empty once its words are gone.
@@ -246,6 +248,8 @@ type NewComment struct {
 	Author  string `json:"author,omitempty"` // only without a credential
 	// External lets it go to the other side in a Word file.
 	External bool `json:"external,omitempty"`
+	// Mentions names up to 20 people or agents, who are then told of it under EventOptions.ToMe.
+	Mentions []string `json:"mentions,omitempty"`
 }
 
 // Comment adds a comment or a reply exactly once, and returns its ID.

@@ -2,10 +2,8 @@ package client
 
 import (
 	"bufio"
-	"bytes"
 	"context"
 	"errors"
-	"io"
 	"iter"
 	"net/http"
 	"net/url"
@@ -159,21 +157,13 @@ func (w *watch) follow(ctx context.Context, node string) error {
 // readEvent returns the next event of a kind that we know.
 func readEvent(lines *bufio.Reader) (event Event, err error) {
 	for {
-		line, err := lines.ReadBytes('\n')
-		if err == io.EOF {
-			return Event{}, io.ErrUnexpectedEOF
-		} else if err != nil {
+		sent, err := readServerEvent(lines)
+		if err != nil {
 			return Event{}, err
 		}
-		field, value, _ := bytes.Cut(line, []byte(":"))
-		switch string(field) {
-		case "event":
-			event.Kind = string(bytes.TrimSpace(value))
-		case "data":
-			if event.Kind == Reset || event.Kind == Change || event.Kind == Status {
-				err := json.Unmarshal(value, &event)
-				return event, err
-			}
+		if event.Kind = sent.name; event.Kind == Reset || event.Kind == Change || event.Kind == Status {
+			err := json.Unmarshal(sent.data, &event)
+			return event, err
 		}
 	}
 }

@@ -181,14 +181,15 @@ type CommentAnswer struct {
 }
 
 type CommentRequest struct {
-	ID       string `json:"id"` // chosen as an edit's is, and not that of any edit
-	Text     string `json:"text"`
-	Base     string `json:"base,omitzero"` // the version that from and to refer to; not for a reply
-	From     *int   `json:"from,omitzero"`
-	To       *int   `json:"to,omitzero"`
-	ReplyTo  string `json:"reply_to,omitzero"` // the ID of a comment
-	External bool   `json:"external,omitzero"` // lets it go to the other side in a Word file; not for an agent
-	Author   string `json:"author,omitzero"`   // with security on, only the credential's name
+	ID       string   `json:"id"` // chosen as an edit's is, and not that of any edit
+	Text     string   `json:"text"`
+	Base     string   `json:"base,omitzero"` // the version that from and to refer to; not for a reply
+	From     *int     `json:"from,omitzero"`
+	To       *int     `json:"to,omitzero"`
+	ReplyTo  string   `json:"reply_to,omitzero"` // the ID of a comment
+	Mentions []string `json:"mentions,omitzero"` // up to 20 names of people or agents, whose events then have it under to=me
+	External bool     `json:"external,omitzero"` // lets it go to the other side in a Word file; not for an agent
+	Author   string   `json:"author,omitzero"`   // with security on, only the credential's name
 }
 
 type CommentsAnswer struct {
@@ -322,6 +323,20 @@ type EditRequest struct {
 	Reason      string      `json:"reason,omitzero"`      // why, for reviewers and the history
 	Patches     []EditPatch `json:"patches"`
 	Compared    bool        `json:"compared,omitzero"` // the patches come from comparing two texts, so what they keep is no proof of where formatting and notes belong
+}
+
+type Event struct {
+	Kind    string `json:"kind"`         // created, changed, comment, suggestion, decision, turn, erased, or reset
+	Doc     string `json:"doc,omitzero"` // absent from a reset
+	Matter  string `json:"matter,omitzero"`
+	Version string `json:"version,omitzero"` // has the change: read with this as after. An erased document has none
+}
+
+type EventsAnswer struct {
+	Events []Event `json:"events"`
+	Next   string  `json:"next"` // the cursor for the next request, at any node and at any later time
+	More   bool    `json:"more"` // ask again at once: the page is full, or its time ran out
+	Stale  bool    `json:"stale"`
 }
 
 type Field struct {
@@ -852,6 +867,7 @@ type Reply struct {
 	FromFile bool      `json:"from_file"`         // it came in a Word file, so nobody can change it
 	Revision int       `json:"revision"`          // how often its author has changed it
 	InDoubt  bool      `json:"in_doubt,omitzero"` // its file may have been another deal's, so any person may say whether it is external
+	Mentions []string  `json:"mentions,omitzero"`
 }
 
 type ReplyCounts struct {
@@ -1295,6 +1311,7 @@ type Thread struct {
 	FromFile   bool      `json:"from_file"`         // it came in a Word file, so nobody can change it
 	Revision   int       `json:"revision"`          // how often its author has changed it
 	InDoubt    bool      `json:"in_doubt,omitzero"` // its file may have been another deal's, so any person may say whether it is external
+	Mentions   []string  `json:"mentions,omitzero"`
 	From       int       `json:"from"`
 	To         int       `json:"to"`              // equal to from once its words are gone
 	Unsure     bool      `json:"unsure,omitzero"` // its range is a guess: it is from before 0.3, and may be on other words, or empty though some of its own are left

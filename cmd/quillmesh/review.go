@@ -143,6 +143,7 @@ func init() {
 	}).Flags()
 	flags.StringVar(&on, "on", "", "the `words` to comment on, which must occur once")
 	flags.StringVar(&comment.ReplyTo, "reply-to", "", "the `ID` of a comment")
+	flags.StringSliceVar(&comment.Mentions, "mention", nil, "the `name` of a person or an agent who is to be told of it")
 	// --external shows a comment to the other side. Off because a comment may be privileged; turn it on for words that are meant for them.
 	// See journal/decisions/what-goes-out.md.
 	flags.BoolVar(&comment.External, "external", false, "let it go to the other side in a Word file")

@@ -324,3 +324,24 @@ test("an ETag that a proxy has marked as weak is kept without that mark", async 
   const { url } = await node(t, [200, { title: "Lease" }, { ETag: 'W/"x1"' }]);
   assert.equal((await new Client({ urls: [url] }).describe("d")).etag, '"x1"');
 });
+
+test("a follower goes on at another node from the last cursor of a whole event", async (t) => {
+  const sent = (doc: string, rest: string) => `event: changed\ndata: {"kind":"changed","doc":"${doc}"}\n${rest}`;
+  const near = await node(t, [200, { events: [], next: "c0" }], [200, sent("a", "id: c1\n\n") + sent("b", "\n") + sent("c", "id: c2\n")]);
+  const far = await node(t, [200, sent("b", "\n") + sent("c", "id: c2\n\n")], [401, { code: "unauthenticated" }]);
+  const told: string[] = [];
+  const client = new Client({ urls: [near.url, far.url] });
+  const stop = new AbortController();
+  const following = client.follow(
+    { toMe: true, kinds: ["changed", "comment"] },
+    ({ events, cursor }) => {
+      told.push(...events.map(({ doc }) => doc!));
+      if (cursor === "c2") stop.abort();
+    },
+    stop.signal,
+  );
+  await assert.rejects(following);
+  assert.deepEqual(told, ["a", "b", "b", "c"]);
+  assert.match(near.asked[1], /after=c0/);
+  assert.match(far.asked[0], /after=c1.*kinds=changed%2Ccomment&to=me/);
+});

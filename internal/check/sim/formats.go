@@ -79,6 +79,9 @@ const laterField = "\xc2\x3e\x0d~laterformat~"
 
 // readStamp is how a process starts.
 func (p *process) readStamp() {
+	if p.w.setup.Follows {
+		p.shared.Format.TurnOn(wire.Events.Format())
+	}
 	if stamp, _ := p.disk.Get(stampKey); stamp != nil {
 		p.shared.Format.TurnOn(wire.Format(stamp[0]))
 	}

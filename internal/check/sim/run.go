@@ -81,6 +81,9 @@ func (w *World) runPhases(seed uint64) {
 	if w.setup.Settings {
 		phases = append(phases, w.auditSettings, w.heal)
 	}
+	if w.setup.Follows {
+		phases = append(phases, w.auditFollowers)
+	}
 	if w.setup.Upgrades {
 		phases = append(phases, w.auditFormats)
 	}
@@ -176,6 +179,10 @@ func (w *World) chaos(d time.Duration, calm bool) {
 	if w.setup.Erases {
 		every(20*time.Millisecond, w.actOnMatter)
 		every(200*time.Millisecond, w.checkCleanedDisks)
+	}
+	if w.setup.Follows {
+		every(40*time.Millisecond, w.changeFollowed)
+		every(40*time.Millisecond, w.follow)
 	}
 	if w.setup.Settings {
 		every(100*time.Millisecond, w.actOnSetting)

@@ -38,6 +38,7 @@ type World struct {
 	network
 	oracle
 	erasing
+	following
 	settings
 	upgrade
 
@@ -57,6 +58,7 @@ type Setup struct {
 	Listings     bool     // snapshots may be partial, and sites are often wiped
 	LosesNotices bool     // every notice of bounds is lost
 	Erases       bool     // clients also make, hold and erase documents of their own
+	Follows      bool     // clients also follow the changes of documents of their own
 	Settings     bool     // clients also race to change settings, with requests that are held back
 	SlowTexts    bool     // during the faults, a job that keeps a core busy can take seconds
 	Calls        bool     // agents call models, and documents have budgets

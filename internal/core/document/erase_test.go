@@ -12,7 +12,8 @@ func TestErasingReachesEveryTable(t *testing.T) {
 	var tables Tables
 	var want []string
 	for field, value := range reflect.ValueOf(&tables).Elem().Fields() {
-		if field.Type == reflect.TypeFor[kv.Table]() && field.Name != "Tombstones" && field.Name != "Erasing" && field.Name != "Listing" {
+		// Changes is not keyed by name: see TestTheIndexOfChangesHasOnlyTheLatestPositions.
+		if field.Type == reflect.TypeFor[kv.Table]() && !slices.Contains([]string{"Tombstones", "Erasing", "Listing", "Changes"}, field.Name) {
 			value.SetBytes([]byte(field.Name))
 			want = append(want, field.Name)
 		}

@@ -133,15 +133,10 @@ func (s *server) streamEvents(c *call, query follow.Query) error {
 	defer status.Stop()
 	for isDue := true; ctx.Err() == nil; {
 		page, _ := source.Take(ctx) // After an error it has no events, and is stale. The source wakes it to try again.
-		if len(page.Events) > 0 || isDue {
-			statusIn, err := out.send(page, isDue)
-			if err != nil {
-				break
-			}
-			if statusIn != 0 {
-				status.Reset(statusIn)
-			}
+		if out.send(page, isDue) != nil {
+			break
 		}
+		status.Reset(time.Until(out.statusDue))
 		select {
 		case <-source.Wake():
 			isDue = false
@@ -156,39 +151,46 @@ func (s *server) streamEvents(c *call, query follow.Query) error {
 
 // eventStream writes server-sent events. It writes at the times of the caller's own events and of a clock, and never for one that is hidden.
 type eventStream struct {
-	call     *call
-	out      patientWriter
-	cursorAt time.Time // when it last gave one
+	call      *call
+	out       patientWriter
+	cursorAt  time.Time // when it last gave one
+	statusAt  time.Time // likewise
+	statusDue time.Time // sooner than usual, if events have gone without a cursor
 }
 
-// send writes a page's events, with its cursor on the last if that is due. It returns the time until the next status, or 0 if it wrote nothing.
-func (s *eventStream) send(page follow.Page, withStatus bool) (statusIn time.Duration, err error) {
+type eventStatus struct {
+	Stale bool `json:"stale"`
+}
+
+// send writes a page's events, with its cursor on the last if one is due.
+func (s *eventStream) send(page follow.Page, withStatus bool) error {
 	var data []byte
 	for events := range slices.Chunk(page.Events, eventsPerWrite) {
-		if _, err := s.out.Write(data); err != nil {
-			return 0, err
+		if events = s.call.visible(events); len(events) > 0 && len(data) > 0 {
+			if _, err := s.out.Write(data); err != nil {
+				return err
+			}
+			data = data[:0]
 		}
-		data = data[:0]
-		for _, e := range s.call.visible(events) {
-			data, statusIn = appendEvent(data, e.Kind, e), cursorEvery
+		for _, e := range events {
+			data = appendEvent(data, e.Kind, e)
 		}
 	}
-	if withStatus {
-		data = appendEvent(data, "status", struct {
-			Stale bool `json:"stale"`
-		}{stalenessOf(time.Since(page.AsOf)).Stale})
+	if len(data) == 0 && !withStatus {
+		return nil
 	}
-	if len(data) > 0 && (withStatus || time.Since(s.cursorAt) >= cursorEvery) {
+	now := time.Now()
+	if withStatus = withStatus || now.Sub(s.statusAt) >= statusEvery; withStatus {
+		data, s.statusAt = appendEvent(data, "status", eventStatus{stalenessOf(now.Sub(page.AsOf)).Stale}), now
+	}
+	if s.statusDue = s.cursorAt.Add(cursorEvery); withStatus || now.After(s.statusDue) {
 		data = append(append(append(data[:len(data)-1], "id: "...), page.Next()...), "\n\n"...)
-		s.cursorAt, statusIn = time.Now(), statusEvery
-	}
-	if statusIn == 0 {
-		return 0, nil
+		s.cursorAt, s.statusDue = now, s.statusAt.Add(statusEvery)
 	}
 	if _, err := s.out.Write(data); err != nil {
-		return 0, err
+		return err
 	}
-	return statusIn, http.NewResponseController(s.out.w).Flush()
+	return http.NewResponseController(s.out.w).Flush()
 }
 
 func appendEvent(to []byte, name string, data any) []byte {

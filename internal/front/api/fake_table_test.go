@@ -13,6 +13,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/ops/admin"
 	"quillmesh.dev/quillmesh/internal/ops/dispatch"
 	"quillmesh.dev/quillmesh/internal/ops/docs"
+	"quillmesh.dev/quillmesh/internal/ops/follow"
 	"quillmesh.dev/quillmesh/internal/ops/past"
 	"quillmesh.dev/quillmesh/internal/ops/reviews"
 	"quillmesh.dev/quillmesh/internal/ops/sheets"
@@ -115,6 +116,9 @@ func newServer(ctx context.Context, n fake, options Options) *server {
 	})
 	sheets.EditOp.Substitute(t, func(context.Context, sheets.Edit) (sheets.Edited, error) {
 		return sheets.Edited{Proposed: reviews.Proposed{Ack: docs.Ack{Version: "v1"}, State: reviews.Applied}}, nil
+	})
+	follow.PageOp.Substitute(t, func(context.Context, follow.Query) (follow.Page, error) {
+		return follow.Page{Next: func() string { return "c1" }, AsOf: time.Now()}, nil
 	})
 	tokens.PoolOp.Substitute(t, n.Pool)
 	tokens.ChargedDaysOp.Substitute(t, func(context.Context, struct{}) ([]time.Time, error) { return nil, nil })

@@ -76,6 +76,7 @@ func needsProvider(pattern string) bool { return strings.HasPrefix(pattern, "POS
 // administrators (the manager's m), or "*" for anyone. In a body, $ID and $COST suit the caller.
 var endpoints = []endpoint{
 	{"GET /v1/docs", "", "", "ream"},
+	{"GET /v1/events", "", "", "ream"},
 	{"PUT /v1/docs/{doc}", "", "", "em"},
 	{"GET /v1/docs/{doc}", "", "", "ream"},
 	{"POST /v1/docs/{doc}/edits", "", `{"id":"$ID:1","base":"v1","tokens":$COST,"patches":[{"at":0}]}`, "eam"},

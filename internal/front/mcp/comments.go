@@ -21,10 +21,11 @@ var (
 
 type commentInput struct {
 	place
-	Text     string `json:"text"`
-	Base     string `json:"base,omitempty" jsonschema:"the version that from and to came from, or that a reply answers. Without it, a reply that repeats your earlier words in its thread is not added"`
-	ReplyTo  string `json:"reply_to,omitempty" jsonschema:"the ID of a comment"`
-	External bool   `json:"external,omitempty" jsonschema:"lets the other side of the negotiation read it. Set it only if a person has told you to. An agent's own credential may not"`
+	Text     string   `json:"text"`
+	Base     string   `json:"base,omitempty" jsonschema:"the version that from and to came from, or that a reply answers. Without it, a reply that repeats your earlier words in its thread is not added"`
+	ReplyTo  string   `json:"reply_to,omitempty" jsonschema:"the ID of a comment"`
+	Mentions []string `json:"mentions,omitempty" jsonschema:"the names of people or agents who are to be told of it"`
+	External bool     `json:"external,omitempty" jsonschema:"lets the other side of the negotiation read it. Set it only if a person has told you to. An agent's own credential may not"`
 }
 
 type commentOutput struct {
@@ -36,11 +37,14 @@ func comment(ctx context.Context, c *client.Client, in commentInput) (out commen
 	if in.External {
 		kind = "external comment"
 	}
+	if len(in.Mentions) > 0 {
+		kind += fmt.Sprintf(" for %q", in.Mentions)
+	}
 	id, author, err := identify(ctx, c, fmt.Sprintf("%s %q %d %d %q %q", kind, in.Base, in.From, in.To, in.ReplyTo, in.Text))
 	if err != nil {
 		return out, err
 	}
-	ack, err := c.AddComment(ctx, in.Doc, client.NewComment{ID: id, Author: author, Text: in.Text, Base: in.Base, From: in.From, To: in.To, ReplyTo: in.ReplyTo, External: in.External})
+	ack, err := c.AddComment(ctx, in.Doc, client.NewComment{ID: id, Author: author, Text: in.Text, Base: in.Base, From: in.From, To: in.To, ReplyTo: in.ReplyTo, External: in.External, Mentions: in.Mentions})
 	if err == nil && ack.Duplicate {
 		err = checkRemark(ctx, c, in.Doc, id, errSaidBefore, func(r client.Remark) bool { return r.Text == in.Text && r.External == in.External })
 	}

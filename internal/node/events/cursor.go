@@ -8,6 +8,7 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
+	"slices"
 
 	"golang.org/x/crypto/chacha20poly1305"
 
@@ -28,10 +29,11 @@ func (c *Cursor) includes(other *Cursor) bool {
 	return true
 }
 
-// passed is false of a change on another timeline than the cursor's.
-func (c *Cursor) passed(one *change.Change, on *Cursor) bool {
+// passed reports whether the cursor has passed one of a page's changes, and all those that this stands for.
+func (c *Cursor) passed(one *change.Change, on *Page) bool {
 	shard := mesh.ShardOf(one.Doc)
-	return c[shard].Timeline == on[shard].Timeline && c[shard].Passed(one)
+	isNew := func(other change.Change) bool { return !c[shard].Passed(&other) }
+	return c[shard].Timeline == on.Next[shard].Timeline && !isNew(*one) && !slices.ContainsFunc(on.standsFor[one], isNew)
 }
 
 // joined has passed all that either has. Where their timelines differ, it keeps its own.

@@ -103,10 +103,9 @@ func (h *Hub) isWanted() bool {
 // publish returns the hub's new place.
 func (h *Hub) publish(page Page, head *Cursor) *Cursor {
 	b := &batch{Page: page, read: time.Now(), byTopic: map[Topic][]*change.Change{Everything{}: page.Changes}}
-	for i, c := range page.Changes {
-		page.Changes[i] = new(*c) // The rest of its shard's answer need not be kept.
+	for _, c := range page.Changes {
 		for _, topic := range h.topicsOf(c) {
-			b.byTopic[topic] = append(b.byTopic[topic], page.Changes[i])
+			b.byTopic[topic] = append(b.byTopic[topic], c)
 		}
 	}
 	h.mu.Lock()
@@ -281,7 +280,7 @@ func (f *Follower) gather(batches []*batch, page Page) Page {
 		}
 		for _, topic := range f.topics {
 			for _, c := range b.byTopic[topic] {
-				if found[c] || f.ahead != nil && f.ahead.passed(c, b.Next) || !f.filter.wants(c) {
+				if found[c] || f.ahead != nil && f.ahead.passed(c, &b.Page) || !f.filter.wants(c) {
 					continue
 				}
 				if page.Changes = append(page.Changes, c); found != nil {

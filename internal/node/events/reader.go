@@ -62,6 +62,9 @@ type Page struct {
 	More bool
 	// AsOf is a time before which all that was acknowledged has been passed, unless there is More. It is zero if a shard gave no answer.
 	AsOf time.Time
+
+	// standsFor has the changes that were left out, by the listed one that looks the same to a client.
+	standsFor map[*change.Change][]change.Change
 }
 
 // Filter chooses changes.
@@ -163,7 +166,7 @@ const (
 // so a short page says nothing of the changes that were not wanted. A shard that gives no answer keeps its place.
 func (r *Reader) Read(ctx context.Context, after *Cursor, filter Filter, limit int) (Page, error) {
 	began := time.Now()
-	g := gathering{Page: Page{Next: new(*after), AsOf: began}, filter: filter, limit: limit, listed: map[sameEvent]*change.Change{}}
+	g := gathering{Page: Page{Next: new(*after), AsOf: began, standsFor: map[*change.Change][]change.Change{}}, filter: filter, limit: limit, listed: map[sameEvent]*change.Change{}}
 	share, before := 0, 0
 	for unread := placement.All; unread != 0; {
 		if len(g.Changes) == limit || time.Since(began) > searchFor {
@@ -213,15 +216,16 @@ func (g *gathering) take(a *Answer) (isAll bool) {
 	*place, g.Reset = a.From, g.Reset || a.Reset
 	for i := range a.Changes {
 		c := &a.Changes[i]
-		if same := (sameEvent{c.Doc, c.Version, c.Kind}); g.filter.wants(c) {
-			if listed := g.listed[same]; listed != nil && slices.Equal(listed.Mentions, c.Mentions) {
-				place.Steps[c.Site] = c.Step()
-				continue
-			}
-			if len(g.Changes) == g.limit {
-				return false
-			}
-			g.Changes, g.listed[same] = append(g.Changes, c), c
+		same := sameEvent{c.Doc, c.Version, c.Kind}
+		switch listed := g.listed[same]; {
+		case !g.filter.wants(c):
+		case listed != nil && slices.Equal(listed.Mentions, c.Mentions):
+			g.standsFor[listed] = append(g.standsFor[listed], *c)
+		case len(g.Changes) == g.limit:
+			return false
+		default:
+			g.listed[same] = new(*c) // The rest of its shard's answer need not be kept.
+			g.Changes = append(g.Changes, g.listed[same])
 		}
 		place.Steps[c.Site] = c.Step()
 	}

@@ -241,6 +241,8 @@ export interface CommentRequest {
   from?: number;
   /** chosen as an edit's is, and not that of any edit */
   id: string;
+  /** up to 20 names of people or agents, whose events then have it under to=me */
+  mentions?: string[];
   /** the ID of a comment */
   reply_to?: string;
   text: string;
@@ -412,6 +414,25 @@ export interface EditRequest {
   reservation?: string;
   /** the edit's cost */
   tokens?: number;
+}
+
+export interface Event {
+  /** absent from a reset */
+  doc?: string;
+  /** created, changed, comment, suggestion, decision, turn, erased, or reset */
+  kind: string;
+  matter?: string;
+  /** has the change: read with this as after. An erased document has none */
+  version?: string;
+}
+
+export interface EventsAnswer {
+  events: Event[];
+  /** ask again at once: the page is full, or its time ran out */
+  more: boolean;
+  /** the cursor for the next request, at any node and at any later time */
+  next: string;
+  stale: boolean;
 }
 
 export interface Field {
@@ -1056,6 +1077,7 @@ export interface Reply {
   id: string;
   /** its file may have been another deal's, so any person may say whether it is external */
   in_doubt?: boolean;
+  mentions?: string[];
   /** how often its author has changed it */
   revision: number;
   text: string;
@@ -1617,6 +1639,7 @@ export interface Thread {
   id: string;
   /** its file may have been another deal's, so any person may say whether it is external */
   in_doubt?: boolean;
+  mentions?: string[];
   /** the words as its author saw them, cut to 16,384 characters */
   quote: string;
   replies: Reply[];

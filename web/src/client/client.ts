@@ -3,6 +3,7 @@ import { GivenUp, isFinal, Problem, routeOf, Uncertain, typistMark } from "../ap
 import type { Slice } from "../api/structure";
 import { Batcher } from "./batcher";
 import { EventParser } from "./events";
+import { type DocEvent, type EventOptions, type EventPage, eventQuery, type Followed } from "./follow";
 import { type Call, Link, own, OwnError, type Query } from "./link";
 import { Negotiation } from "./negotiation";
 import { Owners } from "./owners";
@@ -411,6 +412,35 @@ export class Client {
           place = { ...place, from, to: from + lengthAfter(event, place.to - place.from), at: version };
         }
         own(() => receive(events));
+      }
+      throw new Error("the node ended the stream");
+    }, signal);
+  }
+
+  /** One page of what has changed in any document since a cursor. */
+  events(options: EventOptions = {}, signal?: AbortSignal): Promise<EventPage> {
+    return this.call("/v1/events", { query: eventQuery(options) }, signal);
+  }
+
+  /** Follows all documents, and misses nothing when it moves to another node. It ends only on a refusal, or on `signal`. */
+  async follow(options: EventOptions, receive: (followed: Followed) => void, signal?: AbortSignal): Promise<never> {
+    // A stream that broke before its first cursor would start anew, and miss what came between.
+    let cursor = options.after || (await this.events(options, signal)).next;
+    return this.persist(async (link) => {
+      const parser = new EventParser<{ type: string; data: DocEvent & { stale?: boolean } }>();
+      // A node sends its status at least every 15 s.
+      const call = { query: eventQuery({ ...options, after: cursor }), headers: { Accept: "text/event-stream" }, patienceMs: 20_000 };
+      let staleStatuses = 0;
+      for await (const text of link.stream("/v1/events", call, signal)) {
+        const events: DocEvent[] = [];
+        for (const { type, data } of parser.feed(text)) {
+          if (type === "status") staleStatuses = data.stale ? staleStatuses + 1 : 0;
+          else events.push(data);
+        }
+        cursor = parser.lastID || cursor;
+        own(() => receive({ events, cursor, stale: staleStatuses > 0 }));
+        if (staleStatuses >= 2 && this.nodes.length > 1) throw new Error("the site is stale");
+        this.failures = 0;
       }
       throw new Error("the node ended the stream");
     }, signal);

@@ -1,5 +1,6 @@
 // The TypeScript client's public names. Client is enough for a program; Session and Sync keep a live view for a person.
 export { Client, newTypist, newWriter, type RangeOptions, type WordExport } from "./client";
+export type { DocEvent, EventOptions, EventPage, Followed } from "./follow";
 export * from "./negotiation";
 export * from "../api/protocol";
 export type * as rest from "../api/rest";

@@ -157,12 +157,19 @@ export class Review {
   }
 
   /** It is internal, unless it says `external`. */
-  comment(comment: { base: string; from: number; to: number; text: string; external?: boolean }): Promise<{ id: string; version: string }> {
+  comment(comment: {
+    base: string;
+    from: number;
+    to: number;
+    text: string;
+    external?: boolean;
+    mentions?: string[];
+  }): Promise<{ id: string; version: string }> {
     return this.post("comments", { ...comment, author: this.author });
   }
 
-  reply(comment: string, text: string, external = false): Promise<{ id: string; version: string }> {
-    return this.post("comments", { reply_to: comment, text, external, author: this.author });
+  reply(comment: string, text: string, external = false, mentions?: string[]): Promise<{ id: string; version: string }> {
+    return this.post("comments", { reply_to: comment, text, external, mentions, author: this.author });
   }
 
   /** Rewords one's own comment or reply, as it was listed, or says who it is for. It throws `changed` if it has been changed since. */

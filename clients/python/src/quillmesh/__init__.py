@@ -2,6 +2,7 @@
 
 from .client import Client, Draft
 from .errors import Error, Refused, Unavailable
+from .follow import DocEvent
 from .watch import Event
 
-__all__ = ["Client", "Draft", "Error", "Event", "Refused", "Unavailable"]
+__all__ = ["Client", "DocEvent", "Draft", "Error", "Event", "Refused", "Unavailable"]

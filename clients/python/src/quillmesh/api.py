@@ -266,6 +266,7 @@ Reply = TypedDict("Reply", {
     "from_file": bool,
     "id": str,
     "in_doubt": NotRequired[bool],
+    "mentions": NotRequired[list[str]],
     "revision": int,
     "text": str,
     "time": str,
@@ -279,6 +280,7 @@ Thread = TypedDict("Thread", {
     "from_file": bool,
     "id": str,
     "in_doubt": NotRequired[bool],
+    "mentions": NotRequired[list[str]],
     "quote": str,
     "replies": list[Reply],
     "resolved": bool,
@@ -427,6 +429,7 @@ CommentRequest = TypedDict("CommentRequest", {
     "external": NotRequired[bool],
     "from": NotRequired[int],
     "id": str,
+    "mentions": NotRequired[list[str]],
     "reply_to": NotRequired[str],
     "text": str,
     "to": NotRequired[int],
@@ -574,6 +577,20 @@ EditRequest = TypedDict("EditRequest", {
     "reason": NotRequired[str],
     "reservation": NotRequired[str],
     "tokens": NotRequired[int],
+})
+
+Event = TypedDict("Event", {
+    "doc": NotRequired[str],
+    "kind": str,
+    "matter": NotRequired[str],
+    "version": NotRequired[str],
+})
+
+EventsAnswer = TypedDict("EventsAnswer", {
+    "events": list[Event],
+    "more": bool,
+    "next": str,
+    "stale": bool,
 })
 
 FinishSignInRequest = TypedDict("FinishSignInRequest", {
@@ -1502,6 +1519,7 @@ class Calls(ABC):
         external: bool | None = None,
         from_: int | None = None,
         id: str | None = None,
+        mentions: list[str] | None = None,
         reply_to: str | None = None,
         text: str,
         to: int | None = None,
@@ -1510,7 +1528,7 @@ class Calls(ABC):
         return cast(CommentAnswer, self._call(
             "POST", "/v1/docs/{doc}/comments", {"doc": doc},
             query={},
-            body={"author": author, "base": base, "external": external, "from": from_, "id": id, "reply_to": reply_to, "text": text, "to": to},
+            body={"author": author, "base": base, "external": external, "from": from_, "id": id, "mentions": mentions, "reply_to": reply_to, "text": text, "to": to},
         ))
 
     def resolve(

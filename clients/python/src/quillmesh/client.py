@@ -13,6 +13,7 @@ import httpx
 
 from .api import AckAnswer, Calls
 from .errors import Error
+from .follow import DocEvent, follow
 from .nodes import Nodes
 from .watch import Event, Watch
 
@@ -124,6 +125,27 @@ class Client(Calls):
     def watch_range(self, doc: str, from_: int, to: int, *, at: str) -> Generator[Event, None, None]:
         """Follows the text between two offsets of the version `at`. Its events' offsets count from its start."""
         return self._watch(doc, at, (from_, to))
+
+    def follow(
+        self,
+        *,
+        after: str | None = None,
+        kinds: Sequence[str] = (),
+        matter: str | None = None,
+        to_me: bool = False,
+        my_teams: bool = False,
+        author: str | None = None,
+    ) -> Generator[DocEvent, None, None]:
+        """Tells of changes to any document since a cursor, or else from now. It outlasts any outage, and misses none.
+
+        Without `after` it begins with a status that has a cursor. `author` says who you are, without security.
+        """
+        if not after:  # A stream that broke before its first cursor would start anew, and miss what came between.
+            now = self.events()
+            after = now["next"]
+            yield DocEvent("status", cursor=after, stale=now["stale"])
+        mine = {"to": "me" if to_me else None, "team": "me" if my_teams else None, "author": author}
+        yield from follow(self._nodes, after, {"kinds": ",".join(kinds) or None, "matter": matter, **mine})
 
     def gateway(self, doc: str, provider: Literal["openai", "anthropic"]) -> str:
         """Returns the base URL for a provider's SDK, at a node that has just shown that it hears another site."""

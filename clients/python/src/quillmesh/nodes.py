@@ -84,15 +84,26 @@ class Nodes:
         content = json.dumps(_given(body), ensure_ascii=False, separators=(",", ":")).encode() if body else b""
         timeout = PATIENCE_SECONDS + len(content) / SLOWEST_BYTES_PER_SECOND
         with self._http.stream(method, url, params=_given(query), content=content, timeout=timeout) as response:
-            if not response.is_success:
-                response.read()
-                raise Refused(response)
-            yield response
+            yield _successful(response)
+
+    @contextmanager
+    def stream(self, url: str, query: dict[str, Any], silence_seconds: float) -> Iterator[httpx.Response]:
+        """Is `open` for server-sent events that may be far apart."""
+        headers, timeout = {"Accept": "text/event-stream"}, httpx.Timeout(PATIENCE_SECONDS, read=silence_seconds)
+        with self._http.stream("GET", url, params=_given(query), headers=headers, timeout=timeout) as response:
+            yield _successful(response)
 
     def send(self, method: str, url: str, query: dict[str, Any], body: dict[str, Any]) -> object:
         with self.open(method, url, query, body) as response:
             content = response.read()
             return None if response.status_code == 204 else json.loads(content)
+
+
+def _successful(response: httpx.Response) -> httpx.Response:
+    if not response.is_success:
+        response.read()
+        raise Refused(response)
+    return response
 
 
 def _pause(rounds: int, failures: list[Exception]) -> float:
