@@ -33,6 +33,8 @@ const (
 	ChosenPlaces
 	// Events need every node to keep the positions in documents' records, and to read what entries say for their sake.
 	Events
+	// ClosedDaysApart is a checkpoint whose closed days of the pool's draws are in rows of their own.
+	ClosedDaysApart
 )
 
 // features is the one table of what each format turns on. A released format gets no more rows.
@@ -45,6 +47,8 @@ var features = map[Feature]struct {
 	Extensions:   {"a new field of a stored record", 13},
 	ChosenPlaces: {"a place that outlasts a concurrent move", 13},
 	Events:       {"following events, or mentioning somebody,", 13},
+
+	ClosedDaysApart: {"a checkpoint that writes each closed day once", 13},
 }
 
 // Format is the one that turns the feature on.

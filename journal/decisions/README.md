@@ -33,6 +33,7 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 - [Faster and smaller](text-speed.md): the second engine, and the targets that it still misses.
 - [Giving memory back](flat-memory.md): what a burst left behind, and checkpoints that nobody feels.
 - [Old versions stay encoded](text-archive.md): a short document with a long history keeps a snapshot and a log, and decodes them when an old version is needed.
+- [Lighter scenes and quicker images](lighter-images.md): a seventh off Peak's heap, and a fifth off the engine's time.
 
 ## Reviewing, history and Word
 
@@ -149,6 +150,7 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 ## Speed
 
 - [A load that can be believed](bench-load.md): open loop, with a record of every edit.
+- [Work that grew with the documents](grows-with-changes.md): checkpoints, erasures and the sweep now grow with the changes.
 - [Send while syncing](speed-parallel-send.md): the two disks work in parallel.
 - [The beat](speed-beat.md): what no acknowledgement waits for is gathered for a few ms.
 - [Showing an edit after one trip](one-trip.md): rival copies of an ID are ordered by stamps; a shorter beat and pause.
@@ -197,4 +199,3 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 
 - [Several loops in a node](several-loops.md): quicker for many documents, and dearer for Day. Its two patches stand beside it.
 - [Cold documents](cold-documents.md): an index of names, titles and times, and the sweep that stopped every site.
-- [Lighter scenes and quicker images](lighter-images.md): a seventh off Peak's heap, and a fifth off the engine's time.
