@@ -55,6 +55,7 @@ type settings struct {
 	inOrder  *btree.BTreeG[string] // their IDs
 	members  map[subject]uint32
 	everOn   [][]uint32 // by member: the matters whose teams have had it
+	subjects []Subject  // by member: its name in the spelling of Subjects
 	filings  map[string]latest.Values[string]
 	replaced latest.Replaced
 }
@@ -148,6 +149,7 @@ func (s *settings) termsOf(m Matter) terms {
 		if !known {
 			number = uint32(len(s.everOn))
 			s.members[member.subject()], s.everOn = number, append(s.everOn, nil)
+			s.subjects = append(s.subjects, member.subject().folded())
 		}
 		t.team[i] = seat(number<<2) | seat(levelOf(member.Role))
 	}

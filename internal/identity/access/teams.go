@@ -16,6 +16,25 @@ func (t *Table) RoleOn(matter, name string, groups []string) auth.Role {
 	return levelRoles[t.settings.teamLevel(t.settings.valuesOf(matter), name, groups)]
 }
 
+// SubjectsOn has one of the Subjects of everybody for whom RoleOn gives a role, and perhaps others.
+func (t *Table) SubjectsOn(matter string) (subjects []Subject) {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	for _, value := range t.settings.valuesOf(matter) {
+		for _, seat := range value.Is.team {
+			subjects = append(subjects, t.settings.subjects[seat.member()])
+		}
+	}
+	return subjects
+}
+
+func (s subject) folded() subject {
+	if s.isGroup {
+		return group(s.name)
+	}
+	return person(s.name)
+}
+
 // teamLevel is the least that any of the changes gives.
 func (s *settings) teamLevel(values latest.Values[terms], name string, groups []string) level {
 	if values.OnlyNarrow() {

@@ -105,7 +105,9 @@ func (h *Hub) publish(page Page, head *Cursor) *Cursor {
 	b := &batch{Page: page, read: time.Now(), byTopic: map[Topic][]*change.Change{Everything{}: page.Changes}}
 	for _, c := range page.Changes {
 		for _, topic := range h.topicsOf(c) {
-			b.byTopic[topic] = append(b.byTopic[topic], c)
+			if listed := b.byTopic[topic]; len(listed) == 0 || listed[len(listed)-1] != c {
+				b.byTopic[topic] = append(listed, c)
+			}
 		}
 	}
 	h.mu.Lock()

@@ -36,7 +36,7 @@ func (o *Ops) pageOf(found events.Page) Page {
 		page.Events = append(page.Events, Event{Kind: Reset})
 	}
 	for _, c := range found.Changes {
-		page.Events = append(page.Events, Event{c.Kind.String(), c.Doc, o.matterOf(c.Doc), c.Version})
+		page.Events = append(page.Events, Event{c.Kind.String(), c.Doc, o.matters().MatterOf(c.Doc), c.Version})
 	}
 	return page
 }

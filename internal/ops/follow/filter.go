@@ -2,9 +2,9 @@ package follow
 
 import (
 	"slices"
-	"strings"
 
 	"quillmesh.dev/quillmesh/internal/core/change"
+	"quillmesh.dev/quillmesh/internal/identity/access"
 	"quillmesh.dev/quillmesh/internal/node/events"
 )
 
@@ -24,22 +24,20 @@ type Query struct {
 	Sees func(doc string) bool
 }
 
-// These are the topics by which the hub finds the followers of a change.
+// These are the topics by which the hub finds the followers of a change. So is an access.Subject, for the members of its team.
 type (
 	inMatter  string
 	mentioned string
 )
 
-func (o *Ops) matterOf(doc string) string {
-	if matter, _, found := strings.Cut(doc, "."); found {
-		return matter
-	}
-	return ""
-}
+func (o *Ops) matters() *access.Table { return o.node.Policy().Access() }
 
 func (o *Ops) topicsOf(c *change.Change) (topics []events.Topic) {
-	if matter := o.matterOf(c.Doc); matter != "" {
+	if matter := o.matters().MatterOf(c.Doc); matter != "" {
 		topics = append(topics, inMatter(matter))
+		for _, member := range o.matters().SubjectsOn(matter) {
+			topics = append(topics, member)
+		}
 	}
 	for _, name := range c.Mentions {
 		topics = append(topics, mentioned(name))
@@ -58,6 +56,11 @@ func (q *Query) topics() (topics []events.Topic) {
 	if q.ToMe {
 		topics = append(topics, mentioned(change.Fold(q.Me)), mentioned(change.Anyone))
 	}
+	if q.Team {
+		for _, member := range access.Subjects([]string{q.Me}, q.Groups) {
+			topics = append(topics, member)
+		}
+	}
 	return topics
 }
 
@@ -67,9 +70,10 @@ func (o *Ops) filterOf(q *Query) events.Filter {
 		kinds &= change.KindsOf(change.Comment)
 	}
 	isMine := func(c *change.Change) bool {
-		return q.ToMe && (slices.Contains(c.Mentions, me) || slices.Contains(c.Mentions, change.Anyone))
+		mentionsMe := slices.Contains(c.Mentions, me) || slices.Contains(c.Mentions, change.Anyone)
+		return q.ToMe && mentionsMe || q.Team && o.matters().RoleOn(o.matters().MatterOf(c.Doc), q.Me, q.Groups) != ""
 	}
 	return events.Filter{Kinds: kinds, Wanted: func(c *change.Change) bool {
-		return (q.Matter == "" || o.matterOf(c.Doc) == q.Matter) && (!q.ToMe && !q.Team || isMine(c)) && q.Sees(c.Doc)
+		return (q.Matter == "" || o.matters().MatterOf(c.Doc) == q.Matter) && (!q.ToMe && !q.Team || isMine(c)) && q.Sees(c.Doc)
 	}}
 }
