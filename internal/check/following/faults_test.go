@@ -3,8 +3,6 @@
 package following
 
 import (
-	"encoding/base64"
-	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
@@ -24,16 +22,6 @@ type record struct {
 	mu   sync.Mutex
 	owed map[string]int            // by kind and document: how many edits the event's version must have
 	told map[string]map[string]int // by follower, and then likewise
-}
-
-// editsIn counts the edits that a version has. Each document has one writer, so a version with as many has them all.
-func editsIn(version string) (edits int) {
-	data, _ := base64.RawURLEncoding.DecodeString(version)
-	for i := 0; i < 3 && len(data) > 0; i++ {
-		n, size := binary.Uvarint(data)
-		edits, data = edits+int(n), data[size:]
-	}
-	return edits
 }
 
 func (rec *record) owe(e event, edits int) {

@@ -3,6 +3,8 @@ package following
 import (
 	"bufio"
 	"context"
+	"encoding/base64"
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -17,6 +19,16 @@ import (
 type event struct{ Kind, Doc, Matter, Version string }
 
 func (e event) String() string { return strings.TrimSpace(e.Kind + " " + e.Doc) }
+
+// editsIn counts the edits that a version has. Each document has one writer, so a version with as many has them all.
+func editsIn(version string) (edits int) {
+	data, _ := base64.RawURLEncoding.DecodeString(version)
+	for i := 0; i < 3 && len(data) > 0; i++ {
+		n, size := binary.Uvarint(data)
+		edits, data = edits+int(n), data[size:]
+	}
+	return edits
+}
 
 type page struct {
 	Events      []event
