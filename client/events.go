@@ -133,3 +133,15 @@ func (f *follower) followAt(ctx context.Context, node string) error {
 	}
 	return errSiteStale
 }
+
+// MarkSeen moves the caller's place in a document on, to include a version, and returns that place. With no version it only returns it,
+// or "" if there is none. The author says who the caller is, only without a credential.
+func (c *Client) MarkSeen(ctx context.Context, doc, version, author string) (place string, err error) {
+	r := request{method: http.MethodGet, path: docPath(doc) + "/seen", query: setIfAny(fresh(), "author", author), leavesDocument: true}
+	if version != "" {
+		r.method, r.body = http.MethodPut, map[string]string{"version": version}
+	}
+	var answer struct{ Version string }
+	err = c.call(ctx, r, &answer)
+	return answer.Version, err
+}

@@ -13,6 +13,8 @@ type Summary struct {
 	Name    string    `json:"name"`
 	Title   string    `json:"title,omitempty"`
 	Changed time.Time `json:"changed,omitzero"` // the latest time of any edit, suggestion, comment or title
+	Matter  string    `json:"matter,omitempty"`
+	Unseen  bool      `json:"unseen,omitempty"` // in a list: it has changed since the caller's place, see MarkSeen
 	ETag    ETag      `json:"-"`                // of the title, from Describe
 }
 

@@ -33,6 +33,8 @@ const (
 	ChosenPlaces
 	// Events need every node to keep the positions in documents' records, and to read what entries say for their sake.
 	Events
+	// Visits are the places in a document's record that say how much of it each person has seen.
+	Visits
 	// ClosedDaysApart is a checkpoint whose closed days of the pool's draws are in rows of their own.
 	ClosedDaysApart
 )
@@ -47,6 +49,7 @@ var features = map[Feature]struct {
 	Extensions:   {"a new field of a stored record", 13},
 	ChosenPlaces: {"a place that outlasts a concurrent move", 13},
 	Events:       {"following events, or mentioning somebody,", 13},
+	Visits:       {"keeping what you have seen", 13},
 
 	ClosedDaysApart: {"a checkpoint that writes each closed day once", 13},
 }

@@ -122,7 +122,7 @@ func TestAFollowerIsToldOfItsMentionsAndOfNothingBehindAWall(t *testing.T) {
 	if p := r.page(b, ann, "limit=1&after="+cursor); len(p.Events) > 0 || p.More || len(p.Next) != len(cursor) {
 		t.Errorf("what is hidden shows: %+v", p)
 	}
-	if r.page(b, ann, "after="+cursor).Next == r.page(b, ann, "after="+cursor).Next {
+	if once := r.page(b, ann, "after="+cursor).Next; once == r.page(b, ann, "after="+cursor).Next {
 		t.Error("a cursor stays the same while nothing happens, so one that differs would tell of hidden changes")
 	}
 

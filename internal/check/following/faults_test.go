@@ -155,15 +155,6 @@ func followUnderFaults(t *testing.T, config lab.Config, faults func(*rig)) (miss
 	return missed
 }
 
-func (r *rig) bringBack(nodes lab.Group, errs ...error) {
-	for _, err := range append(errs, nodes.Start()) {
-		if err != nil {
-			r.Fatal(err)
-		}
-	}
-	labtest.WaitReady(r.T, nodes)
-}
-
 // refill empties a site's disks.
 func refill(r *rig) {
 	site := r.Site(lab.Northmoor)

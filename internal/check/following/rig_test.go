@@ -55,6 +55,15 @@ func (r *rig) awaitFormat() {
 	}
 }
 
+func (r *rig) bringBack(nodes lab.Group, errs ...error) {
+	for _, err := range append(errs, nodes.Start()) {
+		if err != nil {
+			r.Fatal(err)
+		}
+	}
+	labtest.WaitReady(r.T, nodes)
+}
+
 func (r *rig) ok(n *lab.Node, credential, request, body string) labtest.Reply {
 	r.Helper()
 	reply := r.Do(n, credential, request, body)

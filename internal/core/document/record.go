@@ -110,6 +110,7 @@ type record struct {
 	changedMS int64 // the latest time of any edit
 	races     races
 	positions change.Positions
+	visits    visits
 	// The manifest and the open segments together hold every edit of the version.
 	manifest Manifest
 	weight   int  // bytes of memory that the text takes, as last measured plus what later edits may add
@@ -185,7 +186,7 @@ func (r *record) proto(s session, now mesh.Instant) *pb.Document {
 		Version: pb.Numbers(r.version), Touched: pb.Numbers(r.touched), Forks: mapped(r.forks, fork.proto),
 		Manifest: r.manifest.Proto(), Weight: int64(r.weight),
 		Titles: mapped(r.titles, title.proto), ChangedUnixMilliseconds: r.changedMS,
-		Settings: r.settings.Proto(),
+		Settings: r.settings.Proto(), Visits: mapped(r.visits, visit.proto),
 	}
 	r.window.writeTo(m, s, now)
 	r.races.writeTo(m)
@@ -207,7 +208,7 @@ func recordFrom(m *pb.Document, s session) record {
 	r.legalHold = pb.Vector(m.GetLegalHold())
 	r.titles, r.changedMS = mapped(m.GetTitles(), titleFrom), m.GetChangedUnixMilliseconds()
 	r.settings, r.races = setting.RegistersFrom(m.GetSettings()), racesFrom(m)
-	r.positions = change.PositionsFrom(m)
+	r.positions, r.visits = change.PositionsFrom(m), mapped(m.GetVisits(), visitFrom)
 	if gap := m.GetGap(); gap != nil {
 		r.gap = &Gap{pb.Vector(gap.After), pb.Vector(gap.Through), gap.Text, gap.GivenUp}
 	}

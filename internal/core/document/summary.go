@@ -16,6 +16,8 @@ type Summary struct {
 	Name      string
 	Title     string
 	ChangedMS int64 // the latest time of any edit, or 0 if there is none. It is for people to read.
+	// Unseen is set if somebody was named, and says whether the document has changed since their place in it, or they have none.
+	Unseen *bool `json:",omitempty"`
 }
 
 // MaxTitle is in bytes.
@@ -91,14 +93,23 @@ func (r *record) summary(name string) Summary {
 
 func (d *Document) Summary() Summary { return d.summary(d.name) }
 
-// Summaries leaves out the names that have no document here. It brings no record into memory.
-func (s *Set) Summaries(names []string) (summaries []Summary, err error) {
+func (r *record) summaryFor(name, reader string) Summary {
+	summary := r.summary(name)
+	if reader != "" {
+		place, found := r.SeenBy(reader)
+		summary.Unseen = new(!found || !place.Includes(r.version))
+	}
+	return summary
+}
+
+// Summaries leaves out the names that have no document here. It brings no record into memory. The reader may be "".
+func (s *Set) Summaries(names []string, reader string) (summaries []Summary, err error) {
 	for _, name := range names {
 		if mesh.ShardOf(name) != s.shard {
 			continue
 		}
 		if d := s.byName[name]; d != nil {
-			summaries = append(summaries, d.summary(name))
+			summaries = append(summaries, d.summaryFor(name, reader))
 			continue
 		}
 		saved, err := s.tables.Record(name)
@@ -107,7 +118,7 @@ func (s *Set) Summaries(names []string) (summaries []Summary, err error) {
 		}
 		if saved != nil && !s.isBeingErased(name) {
 			r := recordFrom(saved, s.session)
-			summaries = append(summaries, r.summary(name))
+			summaries = append(summaries, r.summaryFor(name, reader))
 		}
 	}
 	return summaries, nil

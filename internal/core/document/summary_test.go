@@ -35,7 +35,7 @@ func TestTitlesOfFormat11GoByCausalOrderAndNeverByTheClock(t *testing.T) {
 			r.summarise(e)
 			r = recordFrom(r.proto(session{}, 0), session{})
 		}
-		if got := r.summary("lease"); got != (Summary{"lease", c.want, 900}) {
+		if got := r.summary("lease"); got != (Summary{"lease", c.want, 900, nil}) {
 			t.Errorf("got %+v, want the title %q", got, c.want)
 		}
 	}
@@ -72,8 +72,8 @@ func TestASummaryOutlastsARestartAndLoadsNoText(t *testing.T) {
 	r.restart()
 	r.shard = mesh.ShardOf("lease")
 
-	got, err := r.Summaries([]string{"absent", "lease"})
-	if err != nil || !slices.Equal(got, []Summary{{"lease", "Müller & Søn", 7}}) || len(r.byName) > 0 {
+	got, err := r.Summaries([]string{"absent", "lease"}, "")
+	if err != nil || !slices.Equal(got, []Summary{{"lease", "Müller & Søn", 7, nil}}) || len(r.byName) > 0 {
 		t.Fatalf("got %+v, %v, with %d records in memory", got, err, len(r.byName))
 	}
 }

@@ -281,6 +281,7 @@ type Document struct {
 	// The position of the kind that every edit has.
 	ChangedAt     []uint64             `protobuf:"varint,90,rep,packed,name=changed_at,json=changedAt,proto3" json:"changed_at,omitempty"`
 	Positions     []*Document_Position `protobuf:"bytes,91,rep,name=positions,proto3" json:"positions,omitempty"`
+	Visits        []*Document_Visit    `protobuf:"bytes,92,rep,name=visits,proto3" json:"visits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -444,6 +445,13 @@ func (x *Document) GetChangedAt() []uint64 {
 func (x *Document) GetPositions() []*Document_Position {
 	if x != nil {
 		return x.Positions
+	}
+	return nil
+}
+
+func (x *Document) GetVisits() []*Document_Visit {
+	if x != nil {
+		return x.Visits
 	}
 	return nil
 }
@@ -2533,6 +2541,59 @@ func (x *Document_Position) GetAt() []uint64 {
 	return nil
 }
 
+// Visit is how much of the document somebody has seen.
+type Document_Visit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Version       []uint64               `protobuf:"varint,2,rep,packed,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Document_Visit) Reset() {
+	*x = Document_Visit{}
+	mi := &file_internal_core_pb_state_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Document_Visit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Document_Visit) ProtoMessage() {}
+
+func (x *Document_Visit) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_pb_state_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Document_Visit.ProtoReflect.Descriptor instead.
+func (*Document_Visit) Descriptor() ([]byte, []int) {
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{3, 7}
+}
+
+func (x *Document_Visit) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *Document_Visit) GetVersion() []uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return nil
+}
+
 // Seen is what every later entry of one site will have seen.
 type Checkpoint_Seen struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2543,7 +2604,7 @@ type Checkpoint_Seen struct {
 
 func (x *Checkpoint_Seen) Reset() {
 	*x = Checkpoint_Seen{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[34]
+	mi := &file_internal_core_pb_state_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2555,7 +2616,7 @@ func (x *Checkpoint_Seen) String() string {
 func (*Checkpoint_Seen) ProtoMessage() {}
 
 func (x *Checkpoint_Seen) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[34]
+	mi := &file_internal_core_pb_state_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2589,7 +2650,7 @@ type Decider_Asked struct {
 
 func (x *Decider_Asked) Reset() {
 	*x = Decider_Asked{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[35]
+	mi := &file_internal_core_pb_state_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2601,7 +2662,7 @@ func (x *Decider_Asked) String() string {
 func (*Decider_Asked) ProtoMessage() {}
 
 func (x *Decider_Asked) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[35]
+	mi := &file_internal_core_pb_state_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2643,7 +2704,7 @@ type ArchiveReply_Block struct {
 
 func (x *ArchiveReply_Block) Reset() {
 	*x = ArchiveReply_Block{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[36]
+	mi := &file_internal_core_pb_state_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2655,7 +2716,7 @@ func (x *ArchiveReply_Block) String() string {
 func (*ArchiveReply_Block) ProtoMessage() {}
 
 func (x *ArchiveReply_Block) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[36]
+	mi := &file_internal_core_pb_state_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2713,8 +2774,7 @@ const file_internal_core_pb_state_proto_rawDesc = "" +
 	"\rimage_version\x18\x01 \x03(\x04R\fimageVersion\x12)\n" +
 	"\x05image\x18\x02 \x03(\v2\x13.quillmesh.ChunkRefR\x05image\x12&\n" +
 	"\x04tail\x18\x03 \x03(\v2\x12.quillmesh.SegmentR\x04tail\x12-\n" +
-	"\x12replay_nanoseconds\x18\x04 \x01(\x03R\x11replayNanoseconds\"\xe6\n" +
-	"\n" +
+	"\x12replay_nanoseconds\x18\x04 \x01(\x03R\x11replayNanoseconds\"\xd0\v\n" +
 	"\bDocument\x12\x18\n" +
 	"\aversion\x18\x01 \x03(\x04R\aversion\x12\x18\n" +
 	"\atouched\x18\x02 \x03(\x04R\atouched\x12\x1c\n" +
@@ -2739,7 +2799,8 @@ const file_internal_core_pb_state_proto_rawDesc = "" +
 	"\x05races\x18G \x03(\v2\x18.quillmesh.Document.RaceR\x05races\x12\x1d\n" +
 	"\n" +
 	"changed_at\x18Z \x03(\x04R\tchangedAt\x12:\n" +
-	"\tpositions\x18[ \x03(\v2\x1c.quillmesh.Document.PositionR\tpositions\x1a#\n" +
+	"\tpositions\x18[ \x03(\v2\x1c.quillmesh.Document.PositionR\tpositions\x121\n" +
+	"\x06visits\x18\\ \x03(\v2\x19.quillmesh.Document.VisitR\x06visits\x1a#\n" +
 	"\aPromise\x12\x18\n" +
 	"\aversion\x18\x01 \x03(\x04R\aversion\x1aV\n" +
 	"\tCandidate\x12\x18\n" +
@@ -2767,7 +2828,10 @@ const file_internal_core_pb_state_proto_rawDesc = "" +
 	"\bPosition\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x0e\n" +
-	"\x02at\x18\x03 \x03(\x04R\x02at\"]\n" +
+	"\x02at\x18\x03 \x03(\x04R\x02at\x1a5\n" +
+	"\x05Visit\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\fR\x04name\x12\x18\n" +
+	"\aversion\x18\x02 \x03(\x04R\aversion\"]\n" +
 	"\aSetting\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\x06R\x03tag\x12\x14\n" +
@@ -2915,7 +2979,7 @@ func file_internal_core_pb_state_proto_rawDescGZIP() []byte {
 	return file_internal_core_pb_state_proto_rawDescData
 }
 
-var file_internal_core_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_internal_core_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_internal_core_pb_state_proto_goTypes = []any{
 	(*ChunkRef)(nil),           // 0: quillmesh.ChunkRef
 	(*Segment)(nil),            // 1: quillmesh.Segment
@@ -2951,10 +3015,11 @@ var file_internal_core_pb_state_proto_goTypes = []any{
 	(*Document_Title)(nil),     // 31: quillmesh.Document.Title
 	(*Document_Race)(nil),      // 32: quillmesh.Document.Race
 	(*Document_Position)(nil),  // 33: quillmesh.Document.Position
-	(*Checkpoint_Seen)(nil),    // 34: quillmesh.Checkpoint.Seen
-	(*Decider_Asked)(nil),      // 35: quillmesh.Decider.Asked
-	(*ArchiveReply_Block)(nil), // 36: quillmesh.ArchiveReply.Block
-	(*View)(nil),               // 37: quillmesh.View
+	(*Document_Visit)(nil),     // 34: quillmesh.Document.Visit
+	(*Checkpoint_Seen)(nil),    // 35: quillmesh.Checkpoint.Seen
+	(*Decider_Asked)(nil),      // 36: quillmesh.Decider.Asked
+	(*ArchiveReply_Block)(nil), // 37: quillmesh.ArchiveReply.Block
+	(*View)(nil),               // 38: quillmesh.View
 }
 var file_internal_core_pb_state_proto_depIdxs = []int32{
 	0,  // 0: quillmesh.Segment.chunk:type_name -> quillmesh.ChunkRef
@@ -2970,31 +3035,32 @@ var file_internal_core_pb_state_proto_depIdxs = []int32{
 	4,  // 10: quillmesh.Document.settings:type_name -> quillmesh.Setting
 	32, // 11: quillmesh.Document.races:type_name -> quillmesh.Document.Race
 	33, // 12: quillmesh.Document.positions:type_name -> quillmesh.Document.Position
-	34, // 13: quillmesh.Checkpoint.seen:type_name -> quillmesh.Checkpoint.Seen
-	8,  // 14: quillmesh.Checkpoint.decider:type_name -> quillmesh.Decider
-	4,  // 15: quillmesh.Checkpoint.settings:type_name -> quillmesh.Setting
-	35, // 16: quillmesh.Decider.asked:type_name -> quillmesh.Decider.Asked
-	3,  // 17: quillmesh.NamedDocument.document:type_name -> quillmesh.Document
-	5,  // 18: quillmesh.NamedDocument.tombstone:type_name -> quillmesh.Tombstone
-	37, // 19: quillmesh.Snapshot.view:type_name -> quillmesh.View
-	9,  // 20: quillmesh.Snapshot.documents:type_name -> quillmesh.NamedDocument
-	13, // 21: quillmesh.RecordReply.request:type_name -> quillmesh.RecordRequest
-	9,  // 22: quillmesh.RecordReply.documents:type_name -> quillmesh.NamedDocument
-	0,  // 23: quillmesh.Chunk.ref:type_name -> quillmesh.ChunkRef
-	15, // 24: quillmesh.ChunkRequest.chunks:type_name -> quillmesh.Chunk
-	15, // 25: quillmesh.ChunkReply.chunks:type_name -> quillmesh.Chunk
-	2,  // 26: quillmesh.ManifestReply.manifest:type_name -> quillmesh.Manifest
-	1,  // 27: quillmesh.ManifestReply.history:type_name -> quillmesh.Segment
-	15, // 28: quillmesh.PayloadPush.chunk:type_name -> quillmesh.Chunk
-	0,  // 29: quillmesh.PayloadSaved.ref:type_name -> quillmesh.ChunkRef
-	36, // 30: quillmesh.ArchiveReply.blocks:type_name -> quillmesh.ArchiveReply.Block
-	24, // 31: quillmesh.IDRequest.rows:type_name -> quillmesh.IDRow
-	24, // 32: quillmesh.IDReply.rows:type_name -> quillmesh.IDRow
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	34, // 13: quillmesh.Document.visits:type_name -> quillmesh.Document.Visit
+	35, // 14: quillmesh.Checkpoint.seen:type_name -> quillmesh.Checkpoint.Seen
+	8,  // 15: quillmesh.Checkpoint.decider:type_name -> quillmesh.Decider
+	4,  // 16: quillmesh.Checkpoint.settings:type_name -> quillmesh.Setting
+	36, // 17: quillmesh.Decider.asked:type_name -> quillmesh.Decider.Asked
+	3,  // 18: quillmesh.NamedDocument.document:type_name -> quillmesh.Document
+	5,  // 19: quillmesh.NamedDocument.tombstone:type_name -> quillmesh.Tombstone
+	38, // 20: quillmesh.Snapshot.view:type_name -> quillmesh.View
+	9,  // 21: quillmesh.Snapshot.documents:type_name -> quillmesh.NamedDocument
+	13, // 22: quillmesh.RecordReply.request:type_name -> quillmesh.RecordRequest
+	9,  // 23: quillmesh.RecordReply.documents:type_name -> quillmesh.NamedDocument
+	0,  // 24: quillmesh.Chunk.ref:type_name -> quillmesh.ChunkRef
+	15, // 25: quillmesh.ChunkRequest.chunks:type_name -> quillmesh.Chunk
+	15, // 26: quillmesh.ChunkReply.chunks:type_name -> quillmesh.Chunk
+	2,  // 27: quillmesh.ManifestReply.manifest:type_name -> quillmesh.Manifest
+	1,  // 28: quillmesh.ManifestReply.history:type_name -> quillmesh.Segment
+	15, // 29: quillmesh.PayloadPush.chunk:type_name -> quillmesh.Chunk
+	0,  // 30: quillmesh.PayloadSaved.ref:type_name -> quillmesh.ChunkRef
+	37, // 31: quillmesh.ArchiveReply.blocks:type_name -> quillmesh.ArchiveReply.Block
+	24, // 32: quillmesh.IDRequest.rows:type_name -> quillmesh.IDRow
+	24, // 33: quillmesh.IDReply.rows:type_name -> quillmesh.IDRow
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_pb_state_proto_init() }
@@ -3009,7 +3075,7 @@ func file_internal_core_pb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_pb_state_proto_rawDesc), len(file_internal_core_pb_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   37,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

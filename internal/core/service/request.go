@@ -16,7 +16,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
-// Request is one of *Edit, *Import, *Verdict, *Create, *Read, *History, *Staleness, *Barrier, *List, *Summaries, *Changes, *Announce, *Ledger, *Totals, *Holds, *PoolRequest, *Get, *Set, *Erase, *Lapsed and *Decisions.
+// Request is one of *Edit, *Import, *Verdict, *Create, *Read, *History, *Staleness, *Barrier, *List, *Summaries, *Changes, *Announce, *Seen, *Ledger, *Totals, *Holds, *PoolRequest, *Get, *Set, *Erase, *Lapsed and *Decisions.
 // Each gets exactly one Answer, within Config.Patience, unless the replica is thrown away.
 type Request interface {
 	// try answers the request or logs an entry for it, and returns nil;
@@ -133,7 +133,10 @@ type List struct {
 }
 
 // Summaries asks for the titles and times of those of some documents that this shard has.
-type Summaries struct{ Docs []string }
+type Summaries struct {
+	Docs   []string
+	Reader string // if it is set, they say what that person has not seen
+}
 
 // Ledger asks for this shard's charges of one day.
 type Ledger struct{ Day pool.Day }

@@ -174,7 +174,7 @@ func (m *Machine) Apply(site mesh.Site, e *entry.Entry) error {
 			return m.applyToDocument(site, e)
 		}
 		m.Settings = m.Settings.With(e.Setting)
-	case entry.Edit, entry.OldestBase, entry.PlaceLegalHold, entry.LiftLegalHold, entry.Announce:
+	case entry.Edit, entry.OldestBase, entry.PlaceLegalHold, entry.LiftLegalHold, entry.Announce, entry.Seen:
 		return m.applyToDocument(site, e)
 	}
 	return nil
@@ -221,6 +221,8 @@ func (m *Machine) applyToDocument(site mesh.Site, e *entry.Entry) error {
 	case e.InRecord, e.Kind == entry.Announce:
 	case e.Kind == entry.OldestBase:
 		m.Docs.ApplyPromise(d, site, e.Edit.Base, m.members, m)
+	case e.Kind == entry.Seen:
+		m.Docs.NoteSeen(d, e.Edit.Author.Name, e.Edit.Base, m)
 	case e.Kind == entry.Set:
 		m.Docs.ChangeSetting(d, e.Setting, m)
 	case e.Kind == entry.PlaceLegalHold:

@@ -29,7 +29,7 @@ var eventParameters = []parameter{
 	{"matter", "string", "only this matter's documents"},
 	{"to", "string", "me: only comments that mention the caller"},
 	{"team", "string", "me: only the matters whose teams have the caller; with to, either"},
-	{"author", "string", "who me is, without security"},
+	meParameter,
 }
 
 // eventBytes is about the most that an event takes in memory.
@@ -64,22 +64,24 @@ func (c *call) visible(events []follow.Event) []follow.Event {
 func (c *call) eventQuery() (follow.Query, error) {
 	q := c.query()
 	query := follow.Query{
-		After: q.Get("after"), Limit: q.pageSize(), Kinds: q.kinds(), Matter: q.Get("matter"), ToMe: q.isMe("to"), Team: q.isMe("team"),
-		Me: q.Get("author"), Caller: c.who.name(), Sees: c.who.sees,
-	}
-	if q.Has("matter") && checkName("matter", query.Matter) != nil {
-		return query, checkName("matter", query.Matter)
+		After: q.Get("after"), Limit: q.pageSize(), Kinds: q.kinds(), Matter: q.matter(), ToMe: q.isMe("to"), Team: q.isMe("team"),
+		Caller: c.who.name(), Sees: c.who.sees,
 	}
 	if credential := c.who.credential; credential != nil {
-		if _, err := c.who.actor(query.Me); err != nil {
-			return query, err
-		}
-		query.Me, query.Groups = credential.Name, credential.Groups
+		query.Groups = credential.Groups
 	}
-	if (query.ToMe || query.Team) && query.Me == "" {
-		q.refuse("this cluster has no security, so it cannot tell who me is: give your name as author")
+	if q.err == nil && (query.ToMe || query.Team) {
+		query.Me, q.err = c.knownMe()
 	}
-	return query, cmp.Or(q.err, checkPerson("author", query.Me))
+	return query, q.err
+}
+
+// matter gives "" if the query names none.
+func (q *query) matter() string {
+	if q.Has("matter") && q.err == nil {
+		q.err = checkName("matter", q.Get("matter"))
+	}
+	return q.Get("matter")
 }
 
 func (q *query) isMe(name string) bool {

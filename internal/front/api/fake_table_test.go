@@ -85,6 +85,15 @@ func (r *rig) list() fakeList { return fakePolicy{r.node} }
 
 func findsNothing[T any](context.Context, sheets.Query) (a sheets.Answer[T], _ error) { return a, nil }
 
+// quietStream has no events.
+type quietStream struct{}
+
+func (quietStream) Wake() <-chan struct{} { return nil }
+func (quietStream) Close()                {}
+func (quietStream) Take(context.Context) (follow.Page, error) {
+	return follow.Page{Next: func() string { return "c1" }, AsOf: time.Now()}, nil
+}
+
 func newServer(ctx context.Context, n fake, options Options) *server {
 	t := dispatch.NewTable(nil)
 	s := assemble(ctx, n, t, n, options)
@@ -117,9 +126,13 @@ func newServer(ctx context.Context, n fake, options Options) *server {
 	sheets.EditOp.Substitute(t, func(context.Context, sheets.Edit) (sheets.Edited, error) {
 		return sheets.Edited{Proposed: reviews.Proposed{Ack: docs.Ack{Version: "v1"}, State: reviews.Applied}}, nil
 	})
-	follow.PageOp.Substitute(t, func(context.Context, follow.Query) (follow.Page, error) {
-		return follow.Page{Next: func() string { return "c1" }, AsOf: time.Now()}, nil
+	docs.SummariesForOp.Substitute(t, func(ctx context.Context, q docs.SummaryQuery) ([]docs.Summary, error) {
+		return n.Summaries(ctx, q.Docs)
 	})
+	docs.SeenOp.Substitute(t, answersNothing[docs.Seen, string])
+	docs.SetSeenOp.Substitute(t, answersNothing[docs.Seen, string])
+	follow.PageOp.Substitute(t, func(ctx context.Context, _ follow.Query) (follow.Page, error) { return quietStream{}.Take(ctx) })
+	follow.StreamOp.Substitute(t, func(context.Context, follow.Query) (follow.Stream, error) { return quietStream{}, nil })
 	tokens.PoolOp.Substitute(t, n.Pool)
 	tokens.ChargedDaysOp.Substitute(t, func(context.Context, struct{}) ([]time.Time, error) { return nil, nil })
 	tokens.HoldsOp.Substitute(t, n.Holds)

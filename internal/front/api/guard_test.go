@@ -77,6 +77,8 @@ func needsProvider(pattern string) bool { return strings.HasPrefix(pattern, "POS
 var endpoints = []endpoint{
 	{"GET /v1/docs", "", "", "ream"},
 	{"GET /v1/events", "", "", "ream"},
+	{"GET /v1/docs/{doc}/seen", "?author=$ID", "", "ream"},
+	{"PUT /v1/docs/{doc}/seen", "?author=$ID", `{"version":"v1"}`, "ream"},
 	{"PUT /v1/docs/{doc}", "", "", "em"},
 	{"GET /v1/docs/{doc}", "", "", "ream"},
 	{"POST /v1/docs/{doc}/edits", "", `{"id":"$ID:1","base":"v1","tokens":$COST,"patches":[{"at":0}]}`, "eam"},

@@ -23,11 +23,13 @@ const (
 
 var errListsQueued = problem.New(problem.Overloaded, "you have too many lists of documents under way: try again shortly")
 
-var documentsParameters = append(slices.Clone(listParameters), parameter{"q", "string", "words that must all be in the name or the title, in any case"}, freshParameter)
+var documentsParameters = append(slices.Clone(listParameters), parameter{"q", "string", "words that must all be in the name or the title, in any case"},
+	parameter{"matter", "string", "only this matter's documents"}, meParameter, freshParameter)
 
 func (s *server) list(c *call) error {
 	q := c.query()
 	limit, after, words := q.pageSize(), q.Get("after"), strings.Fields(folded(q.Get("q")))
+	matter := q.matter()
 	if len(words) > 20 {
 		q.refuse("q may have up to 20 words")
 	}
@@ -38,7 +40,7 @@ func (s *server) list(c *call) error {
 	if len(words) > 0 {
 		candidates = mostSearched
 	}
-	summaries, next, err := s.summariesInSlot(c, after, candidates)
+	summaries, next, err := s.summariesInSlot(c, matter, after, candidates)
 	if err == nil {
 		err = c.chargeAnswer(len(summaries) * summaryBytes)
 	}
@@ -47,7 +49,7 @@ func (s *server) list(c *call) error {
 	}
 	answer := listAnswer{Next: next}
 	for _, summary := range summaries {
-		if doc := listedOf(summary); doc.matches(words) && c.who.sees(doc.Name) { // A wall may have come meanwhile.
+		if doc := s.listedOf(summary); doc.matches(words) && c.who.sees(doc.Name) { // A wall may have come meanwhile.
 			answer.Docs = append(answer.Docs, doc)
 		}
 	}
@@ -59,7 +61,11 @@ func (s *server) list(c *call) error {
 }
 
 // summariesInSlot makes one list at a time for each name, since every shard works on it, ahead of the edits that come meanwhile.
-func (s *server) summariesInSlot(c *call, after string, limit int) (summaries []docs.Summary, next string, err error) {
+func (s *server) summariesInSlot(c *call, matter, after string, limit int) (summaries []docs.Summary, next string, err error) {
+	me, err := c.me()
+	if err != nil {
+		return nil, "", err
+	}
 	ctx, cancel := c.req.Deadline()
 	defer cancel()
 	freeSlot, err := s.docLists.Take(ctx, c.who.name())
@@ -67,14 +73,20 @@ func (s *server) summariesInSlot(c *call, after string, limit int) (summaries []
 		return nil, "", errListsQueued
 	}
 	defer freeSlot()
-	names, more, err := c.visibleDocs(after, limit)
+	var names []string
+	var more bool
+	if matter == "" {
+		names, more, err = c.visibleDocs(after, limit)
+	} else {
+		names, more, err = s.docsOfMatter(c, matter, after, limit)
+	}
 	if err != nil {
 		return nil, "", err
 	}
 	if more {
 		next = names[len(names)-1]
 	}
-	summaries, err = docs.SummariesOp.Do(&c.req, names)
+	summaries, err = docs.SummariesForOp.Do(&c.req, docs.SummaryQuery{Docs: names, Reader: me})
 	return summaries, next, err
 }
 
@@ -97,6 +109,27 @@ func (c *call) visibleDocs(after string, limit int) (names []string, more bool, 
 		}
 	}
 	return names, false, nil
+}
+
+// docsOfMatter is visibleDocs for those that have the matter's name and have stayed in it, and those that were refiled there.
+func (s *server) docsOfMatter(c *call, matter, after string, limit int) (names []string, more bool, err error) {
+	filings := s.policy.Access()
+	isListed := func(doc string) bool { return doc > after && filings.MatterOf(doc) == matter && c.who.sees(doc) }
+	for doc, err := range docs.Each(&c.req, docs.ListQuery{Prefix: matter + ".", After: after, Limit: limit + 1}) {
+		if err != nil {
+			return nil, false, err
+		}
+		if isListed(doc) {
+			names = append(names, doc)
+		}
+		if len(names) > limit {
+			break
+		}
+	}
+	names = append(names, slices.DeleteFunc(filings.DocsFiledIn(matter), func(doc string) bool { return !isListed(doc) })...)
+	slices.Sort(names)
+	names = slices.Compact(names)
+	return names[:min(len(names), limit)], len(names) > limit, nil
 }
 
 const usualPage = docs.UsualPage

@@ -66,9 +66,10 @@ var (
 		contextParameter,
 	})
 	redlineParameters = []parameter{
-		{"from", "string", "@name or a version; required"},
+		{"from", "string", "@name, a version, or seen for the caller's place; required"},
 		{"to", "string", "@name or a version; the newest text if absent"},
 		contextParameter,
+		meParameter,
 		freshParameter,
 	}
 	dayParameters    = []parameter{{"day", "string", "the start of a pool day, in RFC 3339; today if absent"}}

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"runtime"
@@ -10,6 +11,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/formats/clause"
 	"quillmesh.dev/quillmesh/internal/formats/redline"
 	"quillmesh.dev/quillmesh/internal/ops/docs"
+	"quillmesh.dev/quillmesh/internal/ops/past"
 	"quillmesh.dev/quillmesh/internal/problem"
 	"quillmesh.dev/quillmesh/internal/slots"
 )
@@ -72,16 +74,36 @@ func (s *server) redline(c *call) error {
 type side struct {
 	version string
 	name    string // if it is a named version
+	isPast  bool   // it is no longer usable, so the history must give it
 }
 
-// findSide looks up @name, a version, or for nothing the newest text. It may wait, but copies no text.
+var errNeverSeen = problem.New(problem.NotFound, "you have no place in this document yet: read it, and PUT its version to seen")
+
+// findSeen looks up the caller's place, however old it is.
+func (c *call) findSeen() (side, error) {
+	version, err := c.myPlace()
+	if err != nil || version == "" {
+		return side{}, cmp.Or[error](err, errNeverSeen)
+	}
+	found, err := c.findSide(version)
+	if err == nil || answerFor(err).Code != problem.VersionTooOld {
+		return found, err
+	}
+	text, err := past.ReadPastOp.Do(&c.req, past.PastRead{Doc: c.doc, Caller: c.who.name(), Version: version, Range: &docs.Range{}})
+	return side{version: version, isPast: true}, cmp.Or(err, clause.CheckLength(text.Length))
+}
+
+// findSide looks up @name, a version, seen, or for nothing the newest text. It may wait, but copies no text.
 func (c *call) findSide(which string) (side, error) {
+	if which == "seen" {
+		return c.findSeen()
+	}
 	if name, named := strings.CutPrefix(which, "@"); named {
 		version, err := c.readVersion(name, false)
 		if err != nil {
 			return side{}, err
 		}
-		return side{version.Version, name}, clause.CheckLength(version.Length)
+		return side{version: version.Version, name: name}, clause.CheckLength(version.Length)
 	}
 	text, err := c.readPart(docs.Read{Doc: c.doc, At: which, Range: &docs.Range{}})
 	if err != nil {
@@ -91,6 +113,10 @@ func (c *call) findSide(which string) (side, error) {
 }
 
 func (c *call) readSide(which side) (string, error) {
+	if which.isPast {
+		text, err := past.ReadPastOp.Do(&c.req, past.PastRead{Doc: c.doc, Caller: c.who.name(), Version: which.version})
+		return text.Text, err
+	}
 	if which.name == "" {
 		text, err := docs.ReadOp.Do(&c.req, docs.Read{Doc: c.doc, At: which.version})
 		return text.Text, err

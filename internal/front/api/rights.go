@@ -15,6 +15,7 @@ type right struct {
 	early     bool // needed to mend a node that cannot read the revocations yet
 	risky     bool // and unless the list is current, only for a credential that is newer than it
 	shutsOut  bool // it only takes rights away, so even a node that is cut off does it
+	ownPlace  bool // a reader may change what it says of that reader alone
 	tokenURLs bool // the credential may come in the URL
 }
 
@@ -27,6 +28,7 @@ var (
 	toNothing    = right{anyone: true}
 	toRead       = right{Need: access.Need{Roles: auth.Roles}}
 	toWatch      = right{Need: toRead.Need, tokenURLs: true}
+	toMarkSeen   = right{Need: toRead.Need, ownPlace: true}
 	toObserve    = right{Need: toRead.Need, early: true}
 	toSignOut    = right{Need: toRead.Need, shutsOut: true}
 	toReadAll    = right{Need: access.Need{Roles: auth.Roles, EveryDoc: true}}
@@ -53,8 +55,8 @@ func (r right) open() bool { return r.Roles == nil }
 func (r right) shutsOthersOut() bool { return r.shutsOut && !r.OnlyReads() }
 
 // changes reports whether a request with this right and method may change something, and so needs a current list of revocations.
-// What a reader may do changes nothing, and a repair must work without such a list.
+// What a reader may do changes nothing but their own place, and a repair must work without such a list.
 func (r right) changes(method string) bool {
-	reads := method == http.MethodGet || method == http.MethodHead || r.OnlyReads()
+	reads := method == http.MethodGet || method == http.MethodHead || r.OnlyReads() && !r.ownPlace
 	return !reads && !r.open() && !r.early && !r.shutsOut
 }

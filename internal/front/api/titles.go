@@ -19,10 +19,12 @@ type listed struct {
 	Name    string    `json:"name"`
 	Title   string    `json:"title,omitzero"`
 	Changed time.Time `json:"changed,omitzero" jsonschema:"the latest time of any edit, suggestion, comment or title"`
+	Matter  string    `json:"matter,omitzero"`
+	Unseen  *bool     `json:"unseen,omitzero" jsonschema:"in a list: it has changed since the caller's place in it, or they have none"`
 }
 
-func listedOf(summary docs.Summary) listed {
-	doc := listed{Name: summary.Name, Title: summary.Title}
+func (s *server) listedOf(summary docs.Summary) listed {
+	doc := listed{Name: summary.Name, Title: summary.Title, Matter: s.policy.Access().MatterOf(summary.Name), Unseen: summary.Unseen}
 	if summary.ChangedMS != 0 {
 		doc.Changed = time.UnixMilli(summary.ChangedMS).UTC()
 	}
@@ -60,7 +62,7 @@ func (s *server) title(c *call) error {
 	if err != nil {
 		return err
 	}
-	return c.reply(describedAnswer{listedOf(title.Summary), c.stale()})
+	return c.reply(describedAnswer{s.listedOf(title.Summary), c.stale()})
 }
 
 var titleParameters = []parameter{

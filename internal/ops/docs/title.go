@@ -11,6 +11,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/node/loop"
 	"quillmesh.dev/quillmesh/internal/node/placement"
+	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 type Summary = document.Summary
@@ -20,11 +21,27 @@ const MaxTitle = document.MaxTitle
 
 // Summaries is sorted by name, and leaves out documents that this site does not have. It loads no text.
 func (o *Ops) Summaries(ctx context.Context, docs []string) ([]Summary, error) {
-	hostedBy := func(shards placement.Set) []string {
-		return slices.DeleteFunc(slices.Clone(docs), func(doc string) bool { return !shards.Has(mesh.ShardOf(doc)) })
+	return inOrder(node.Everywhere(ctx, o.node, methodSummaries, func(shards placement.Set) []string { return hostedIn(shards, docs) }))
+}
+
+// SummaryQuery names some documents, and their reader.
+type SummaryQuery = replica.Summaries
+
+func (o *Ops) summariesFor(ctx context.Context, q SummaryQuery) ([]Summary, error) {
+	if !o.node.Format().Has(wire.Visits) {
+		return o.Summaries(ctx, q.Docs)
 	}
-	var all []Summary
-	for _, p := range node.Everywhere(ctx, o.node, methodSummaries, hostedBy) {
+	return inOrder(node.Everywhere(ctx, o.node, methodSummariesFor, func(shards placement.Set) SummaryQuery {
+		return SummaryQuery{Docs: hostedIn(shards, q.Docs), Reader: q.Reader}
+	}))
+}
+
+func hostedIn(shards placement.Set, docs []string) []string {
+	return slices.DeleteFunc(slices.Clone(docs), func(doc string) bool { return !shards.Has(mesh.ShardOf(doc)) })
+}
+
+func inOrder(parts []node.Part[[]Summary]) (all []Summary, _ error) {
+	for _, p := range parts {
 		if p.Err != nil {
 			return nil, p.Err
 		}
@@ -35,14 +52,18 @@ func (o *Ops) Summaries(ctx context.Context, docs []string) ([]Summary, error) {
 }
 
 func (o *Ops) summariesHere(ctx context.Context, docs []string) ([]Summary, error) {
+	return o.summariesForHere(ctx, SummaryQuery{Docs: docs})
+}
+
+func (o *Ops) summariesForHere(ctx context.Context, q SummaryQuery) ([]Summary, error) {
 	var shards placement.Set
 	var byShard [mesh.Shards][]string
-	for _, doc := range docs {
+	for _, doc := range q.Docs {
 		shard := mesh.ShardOf(doc)
 		shards, byShard[shard] = shards.With(shard), append(byShard[shard], doc)
 	}
 	lists, err := node.EachHere(o.node, shards, func(shard mesh.Shard, h *loop.Host) ([]Summary, error) {
-		a, err := h.Call(ctx, &replica.Summaries{Docs: byShard[shard]})
+		a, err := h.Call(ctx, &replica.Summaries{Docs: byShard[shard], Reader: q.Reader})
 		return a.Summaries, err
 	})
 	return slices.Concat(lists...), err
