@@ -294,6 +294,8 @@ type DocumentAnswer struct {
 	Name    string    `json:"name"`
 	Title   string    `json:"title,omitzero"`
 	Changed time.Time `json:"changed,omitzero"` // the latest time of any edit, suggestion, comment or title
+	Matter  string    `json:"matter,omitzero"`
+	Unseen  *bool     `json:"unseen,omitzero"` // in a list: it has changed since the caller's place in it, or they have none
 	Stale   bool      `json:"stale"`
 }
 
@@ -512,6 +514,8 @@ type ListedDocument struct {
 	Name    string    `json:"name"`
 	Title   string    `json:"title,omitzero"`
 	Changed time.Time `json:"changed,omitzero"` // the latest time of any edit, suggestion, comment or title
+	Matter  string    `json:"matter,omitzero"`
+	Unseen  *bool     `json:"unseen,omitzero"` // in a list: it has changed since the caller's place in it, or they have none
 }
 
 type ListedHold struct {
@@ -987,6 +991,15 @@ type SearchAnswer struct {
 	Matches     []Match `json:"matches"`
 	Total       int     `json:"total"`         // how many matches the range holds
 	Next        int     `json:"next,omitzero"` // the from of the next page; absent on the last
+}
+
+type SeenAnswer struct {
+	Version string `json:"version,omitzero"` // all that the caller has seen; absent if they have never said
+	Stale   bool   `json:"stale,omitzero"`
+}
+
+type SeenRequest struct {
+	Version string `json:"version"` // that the caller has been shown, however old
 }
 
 type SentChange struct {

@@ -372,9 +372,12 @@ export interface DiskStatus {
 export interface DocumentAnswer {
   /** the latest time of any edit, suggestion, comment or title */
   changed?: string;
+  matter?: string;
   name: string;
   stale: boolean;
   title?: string;
+  /** in a list: it has changed since the caller's place in it, or they have none */
+  unseen?: boolean;
 }
 
 export interface DrainRequest {
@@ -651,8 +654,11 @@ export interface ListedCredential {
 export interface ListedDocument {
   /** the latest time of any edit, suggestion, comment or title */
   changed?: string;
+  matter?: string;
   name: string;
   title?: string;
+  /** in a list: it has changed since the caller's place in it, or they have none */
+  unseen?: boolean;
 }
 
 export interface ListedHold {
@@ -1229,6 +1235,17 @@ export interface SearchAnswer {
   staleness_ms: number;
   /** how many matches the range holds */
   total: number;
+  version: string;
+}
+
+export interface SeenAnswer {
+  stale?: boolean;
+  /** all that the caller has seen; absent if they have never said */
+  version?: string;
+}
+
+export interface SeenRequest {
+  /** that the caller has been shown, however old */
   version: string;
 }
 

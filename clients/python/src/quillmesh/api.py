@@ -553,9 +553,11 @@ DiskStatus = TypedDict("DiskStatus", {
 
 DocumentAnswer = TypedDict("DocumentAnswer", {
     "changed": NotRequired[str],
+    "matter": NotRequired[str],
     "name": str,
     "stale": bool,
     "title": NotRequired[str],
+    "unseen": NotRequired[bool],
 })
 
 DrainRequest = TypedDict("DrainRequest", {
@@ -725,8 +727,10 @@ Line = TypedDict("Line", {
 
 ListedDocument = TypedDict("ListedDocument", {
     "changed": NotRequired[str],
+    "matter": NotRequired[str],
     "name": str,
     "title": NotRequired[str],
+    "unseen": NotRequired[bool],
 })
 
 ListAnswer = TypedDict("ListAnswer", {
@@ -1160,6 +1164,15 @@ SearchAnswer = TypedDict("SearchAnswer", {
     "version": str,
 })
 
+SeenAnswer = TypedDict("SeenAnswer", {
+    "stale": NotRequired[bool],
+    "version": NotRequired[str],
+})
+
+SeenRequest = TypedDict("SeenRequest", {
+    "version": str,
+})
+
 SettleRequest = TypedDict("SettleRequest", {
     "author": NotRequired[str],
     "base": str,
@@ -1435,12 +1448,14 @@ class Calls(ABC):
         after: str | None = None,
         limit: int | None = None,
         q: str | None = None,
+        matter: str | None = None,
+        author: str | None = None,
         fresh: bool | None = None,
     ) -> ListAnswer:
         """List or search documents, in pages."""
         return cast(ListAnswer, self._call(
             "GET", "/v1/docs", {},
-            query={"after": after, "limit": limit, "q": q, "fresh": fresh},
+            query={"after": after, "limit": limit, "q": q, "matter": matter, "author": author, "fresh": fresh},
             body={},
         ))
 
