@@ -38,8 +38,9 @@ func (r *rig) listed(n *lab.Node, credential, query string) string {
 
 func TestAReadersPlaceNeverGoesBackAndOutlastsItsVersion(t *testing.T) {
 	t.Parallel()
-	forgetful := labtest.Plant(t, "core/replica/tuning.go", "var Standard = Tuning{",
-		"func init() {\nStandard.WindowTime, Standard.WindowEdits, Standard.CandidateEdits = time.Second, 2, 1\n}\n\nvar Standard = Tuning{")
+	forgetful := labtest.Plant(t, "core/replica/tuning.go",
+		"WindowTime: 2 * time.Minute, WindowLimit: 7 * 24 * time.Hour, WindowEdits: 250_000, CandidateEdits: 1000",
+		"WindowTime: time.Second, WindowLimit: 7 * 24 * time.Hour, WindowEdits: 2, CandidateEdits: 1")
 	r := start(t, lab.Config{Secure: true, Binary: forgetful(t)})
 	a, b, c := r.Nodes[0], r.Nodes[1], r.Nodes[2]
 	ann, bob := r.Credential("ann", auth.Reader), r.Credential("bob", auth.Reader)

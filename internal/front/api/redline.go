@@ -74,7 +74,7 @@ func (s *server) redline(c *call) error {
 type side struct {
 	version string
 	name    string // if it is a named version
-	isPast  bool   // it is no longer usable, so the history must give it
+	isPast  bool   // it may no longer be usable, and the history then gives it
 }
 
 var errNeverSeen = problem.New(problem.NotFound, "you have no place in this document yet: read it, and PUT its version to seen")
@@ -84,10 +84,6 @@ func (c *call) findSeen() (side, error) {
 	version, err := c.myPlace()
 	if err != nil || version == "" {
 		return side{}, cmp.Or[error](err, errNeverSeen)
-	}
-	found, err := c.findSide(version)
-	if err == nil || answerFor(err).Code != problem.VersionTooOld {
-		return found, err
 	}
 	text, err := past.ReadPastOp.Do(&c.req, past.PastRead{Doc: c.doc, Caller: c.who.name(), Version: version, Range: &docs.Range{}})
 	return side{version: version, isPast: true}, cmp.Or(err, clause.CheckLength(text.Length))
