@@ -13,7 +13,7 @@ import (
 func TestAPlantedMissIsCaught(t *testing.T) {
 	for name, planted := range map[string]labtest.Change{
 		"a full page passes the change that it has no room for": {
-			File: "node/events/reader.go", From: "case len(g.Changes) == g.limit:", To: "case len(g.Changes) == g.limit:\nplace.Steps[c.Site] = c.Step()",
+			File: "node/events/reader.go", From: "case g.isFull():", To: "case g.isFull():\nplace.Steps[c.Site] = c.Step()",
 		},
 		"a stream passes over a batch": {
 			File: "node/events/hub.go", From: "page.Reset = page.Reset || b.Reset", To: "if b.serial%5 == 0 {\ncontinue\n}",

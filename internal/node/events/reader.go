@@ -169,7 +169,7 @@ func (r *Reader) Read(ctx context.Context, after *Cursor, filter Filter, limit i
 	g := gathering{Page: Page{Next: new(*after), AsOf: began, standsFor: map[*change.Change][]change.Change{}}, filter: filter, limit: limit, listed: map[sameEvent]*change.Change{}}
 	share, before := 0, 0
 	for unread := placement.All; unread != 0; {
-		if len(g.Changes) == limit || time.Since(began) > searchFor {
+		if g.isFull() || time.Since(began) > searchFor {
 			g.More = true
 			break
 		}
@@ -185,7 +185,7 @@ func (r *Reader) Read(ctx context.Context, after *Cursor, filter Filter, limit i
 		if len(answers) < unread.Len() {
 			g.AsOf = time.Time{}
 		}
-		unread = 0
+		unread, g.Reset = 0, g.Reset || slices.ContainsFunc(answers, func(a Answer) bool { return a.Reset })
 		for _, i := range rand.Perm(len(answers)) { // No busy shard keeps another waiting.
 			g.restsOn(asked.Add(-answers[i].Age))
 			if !g.take(&answers[i]) {
@@ -193,7 +193,7 @@ func (r *Reader) Read(ctx context.Context, after *Cursor, filter Filter, limit i
 			}
 		}
 	}
-	g.More = g.More || len(g.Changes) == limit // whatever follows, since that may be behind a wall
+	g.More = g.More || g.isFull() // whatever follows, since that may be behind a wall
 	return g.Page, nil
 }
 
@@ -202,6 +202,11 @@ type gathering struct {
 	filter Filter
 	limit  int
 	listed map[sameEvent]*change.Change
+}
+
+// isFull counts a reset too, since a client gets it as an event.
+func (g *gathering) isFull() bool {
+	return len(g.Changes) >= g.limit || g.Reset && len(g.Changes) == g.limit-1
 }
 
 // sameEvent is what a client sees of a change. A document that was edited at three sites has three changes, and needs one event.
@@ -213,7 +218,7 @@ type sameEvent struct {
 // take passes as many of an answer's changes as the page has room for, and reports whether the shard has no more.
 func (g *gathering) take(a *Answer) (isAll bool) {
 	place := &g.Next[a.Shard]
-	*place, g.Reset = a.From, g.Reset || a.Reset
+	*place = a.From
 	for i := range a.Changes {
 		c := &a.Changes[i]
 		same := sameEvent{c.Doc, c.Version, c.Kind}
@@ -221,7 +226,7 @@ func (g *gathering) take(a *Answer) (isAll bool) {
 		case !g.filter.wants(c):
 		case listed != nil && slices.Equal(listed.Mentions, c.Mentions):
 			g.standsFor[listed] = append(g.standsFor[listed], *c)
-		case len(g.Changes) == g.limit:
+		case g.isFull():
 			return false
 		default:
 			g.listed[same] = new(*c) // The rest of its shard's answer need not be kept.
