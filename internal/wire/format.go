@@ -35,6 +35,10 @@ const (
 	Events
 	// Visits are the places in a document's record that say how much of it each person has seen.
 	Visits
+	// ChargeDetails are a charge's time, matter and counts, in its op and in the sums of the ledger.
+	ChargeDetails
+	// Matters are the settings in the policy list, and the shares that let someone suggest.
+	Matters
 	// ClosedDaysApart is a checkpoint whose closed days of the pool's draws are in rows of their own.
 	ClosedDaysApart
 	// PlacesByLoad is the plan by which a busy site evens out its nodes' work. It stores nothing, but neighbours must plan alike.
@@ -53,6 +57,8 @@ var features = map[Feature]struct {
 	Events:       {"following events, or mentioning somebody,", 13},
 	Visits:       {"keeping what you have seen", 13},
 
+	ChargeDetails:   {"saying whom a model call is for", 13},
+	Matters:         {"a matter, a refiling or a share that lets someone suggest", 13},
 	ClosedDaysApart: {"a checkpoint that writes each closed day once", 13},
 	PlacesByLoad:    {"placing shards by their load", 13},
 }

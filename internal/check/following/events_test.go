@@ -144,6 +144,34 @@ func TestAFollowerIsToldOfItsMentionsAndOfNothingBehindAWall(t *testing.T) {
 	<-all.ended
 }
 
+func TestTeamsFollowTheirMattersAndARefilingIsAnEvent(t *testing.T) {
+	t.Parallel()
+	r := start(t, lab.Config{Secure: true})
+	a, b := r.Nodes[0], r.Nodes[1]
+	ann := r.Issue(auth.Grant{Name: "ann", Role: auth.Reader, Docs: []string{"*"}, Groups: []string{"tax"}})
+	bob := r.Credential("bob", auth.Reader)
+	r.create(a, "acme.lease", "bolt.sale", "cole.loan", "letter")
+	anns, bobs := r.page(b, ann, "").Next, r.page(b, bob, "").Next
+	live := r.follow(b, ann, "team=me&to=me", "") // She joins the teams while it is open.
+	r.ok(a, r.Admin, "PUT /v1/matters/acme", `{"title":"Acme","team":[{"name":"ann","role":"reader"},{"group":"tax","role":"reader"}]}`)
+	r.ok(a, r.Admin, "PUT /v1/matters/deal", `{"title":"Deal","restricted":true,"team":[{"group":"tax","role":"reader"}]}`)
+	r.write(a, "acme.lease", "/edits", someWords)
+	r.write(a, "bolt.sale", "/edits", someWords)
+	r.write(a, "cole.loan", "/comments", `"from":0,"to":4,"text":"Why?","mentions":["ann"]`)
+	r.ok(a, r.Admin, "PUT /v1/docs/letter/matter", `{"matter":"deal"}`)
+
+	const hers = "changed acme.lease, changed letter, comment cole.loan"
+	r.await(live, hers)
+	r.expect("her teams and her mentions", r.drain(b, ann, new(anns), "team=me&to=me"), hers)
+	if events := r.drain(b, ann, &anns, "matter=deal"); len(events) != 1 || events[0].Doc != "letter" || events[0].Matter != "deal" {
+		t.Errorf("the refiling gives %#v", events)
+	}
+	r.expect("an outsider's cursor", r.drain(b, bob, &bobs, "kinds=changed"), "changed acme.lease, changed bolt.sale, changed cole.loan")
+	if own, others := r.listed(b, ann, "matter=deal"), r.listed(b, bob, "matter=deal"); own != "deal/letter*" || others != "" {
+		t.Errorf("the team lists %q, and an outsider %q", own, others)
+	}
+}
+
 func TestARestoreResetsOlderCursors(t *testing.T) {
 	t.Parallel()
 	r := start(t, lab.Config{})

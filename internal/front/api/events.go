@@ -12,7 +12,9 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/change"
 	"quillmesh.dev/quillmesh/internal/front/conns"
+	"quillmesh.dev/quillmesh/internal/ops/dispatch"
 	"quillmesh.dev/quillmesh/internal/ops/follow"
+	"quillmesh.dev/quillmesh/internal/problem"
 )
 
 type eventsAnswer struct {
@@ -79,7 +81,7 @@ func (c *call) eventQuery() (follow.Query, error) {
 // matter gives "" if the query names none.
 func (q *query) matter() string {
 	if q.Has("matter") && q.err == nil {
-		q.err = checkName("matter", q.Get("matter"))
+		q.err = checkMatterID(q.Get("matter"))
 	}
 	return q.Get("matter")
 }
@@ -103,6 +105,20 @@ func (q *query) kinds() (kinds change.Kinds) {
 		}
 	}
 	return kinds
+}
+
+// announceWithinAtLeast is what remains of the five seconds, when a refiling has used all its own time to wait for a site.
+const announceWithinAtLeast = 800 * time.Millisecond
+
+// announceRefiling follows the filing, so that whoever gets the event has the new matter and the new rights.
+func (c *call) announceRefiling() error {
+	ctx, cancel := context.WithDeadline(c.r.Context(), c.req.Due().Add(announceWithinAtLeast))
+	defer cancel()
+	_, err := follow.AnnounceOp.Do(&dispatch.Request{Table: c.req.Table, Context: ctx, Gate: c}, c.doc)
+	if problem.Has(err, problem.NoSuchDocument) {
+		return nil // It has been erased meanwhile, which is an event of its own.
+	}
+	return err
 }
 
 const (

@@ -132,6 +132,7 @@ func newServer(ctx context.Context, n fake, options Options) *server {
 	docs.SeenOp.Substitute(t, answersNothing[docs.Seen, string])
 	docs.SetSeenOp.Substitute(t, answersNothing[docs.Seen, string])
 	follow.PageOp.Substitute(t, func(ctx context.Context, _ follow.Query) (follow.Page, error) { return quietStream{}.Take(ctx) })
+	follow.AnnounceOp.Substitute(t, answersNothing[string, none])
 	follow.StreamOp.Substitute(t, func(context.Context, follow.Query) (follow.Stream, error) { return quietStream{}, nil })
 	tokens.PoolOp.Substitute(t, n.Pool)
 	tokens.ChargedDaysOp.Substitute(t, func(context.Context, struct{}) ([]time.Time, error) { return nil, nil })
@@ -203,6 +204,9 @@ func newServer(ctx context.Context, n fake, options Options) *server {
 	admin.DrainOp.Substitute(t, func(ctx context.Context, q bool) (none, error) { return none{}, n.Drain(ctx, q) })
 	admin.CopyDiskOp.Substitute(t, func(ctx context.Context, q io.Writer) (none, error) { return none{}, n.CopyDisk(ctx, q) })
 	admin.ChangeRuleOp.Substitute(t, func(ctx context.Context, q admin.PolicyRequest) (admin.PolicyOutcome, error) {
+		if q.Setting != nil { // Matters are tested on real nodes.
+			return admin.PolicyOutcome{Outcome: policy.Outcome{Confirmed: true}}, nil
+		}
 		return admin.PolicyOutcome{Outcome: policy.Outcome{Confirmed: true}}, s.policy.(fakeList).Change(ctx, *q.Change)
 	})
 	admin.ReopenOp.Substitute(t, func(context.Context, admin.PolicyRequest) (admin.PolicyOutcome, error) {

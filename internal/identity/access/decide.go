@@ -78,7 +78,7 @@ func (t *Table) levelIn(f filing, g *auth.Grant, need Need, walls Scopes) (given
 		return noAccess
 	}
 	values := t.settings.valuesOf(f.matter)
-	team := t.settings.teamLevel(values, g.Name, g.Groups)
+	team := teamLevel(values, g.Name, g.Groups)
 	if f.isIn(g.Reads) {
 		given = mayRead
 	}
@@ -147,4 +147,16 @@ func (t *Table) Readable(g *auth.Grant) Reach {
 		}
 	}
 	return r
+}
+
+// HidesCharge reports whether a ledger or a report must not name a document, or a matter, to a credential's holder.
+// Either may be "". A nil grant sees all.
+func (t *Table) HidesCharge(g *auth.Grant, doc, matter string) bool {
+	if g == nil {
+		return false
+	}
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	need, values := Need{Roles: auth.Roles, Administers: true}, t.settings.valuesOf(matter)
+	return t.decide(g, need, doc, t.enforcedWalls(g)) != Allowed || isRestricted(values) && !t.seesMatter(g, matter)
 }

@@ -24,7 +24,7 @@ type Query struct {
 	Sees func(doc string) bool
 }
 
-// These are the topics by which the hub finds the followers of a change. So is an access.Subject, for the members of its team.
+// These are the topics by which the hub finds the followers of a change. So is an access.Seat, for the members of its team.
 type (
 	inMatter  string
 	mentioned string
@@ -35,7 +35,7 @@ func (o *Ops) matters() *access.Table { return o.node.Policy().Access() }
 func (o *Ops) topicsOf(c *change.Change) (topics []events.Topic) {
 	if matter := o.matters().MatterOf(c.Doc); matter != "" {
 		topics = append(topics, inMatter(matter))
-		for _, member := range o.matters().SubjectsOn(matter) {
+		for _, member := range o.matters().SeatsOn(matter) {
 			topics = append(topics, member)
 		}
 	}
@@ -57,7 +57,7 @@ func (q *Query) topics() (topics []events.Topic) {
 		topics = append(topics, mentioned(change.Fold(q.Me)), mentioned(change.Anyone))
 	}
 	if q.Team {
-		for _, member := range access.Subjects([]string{q.Me}, q.Groups) {
+		for _, member := range access.SeatsOf(q.Me, q.Groups) {
 			topics = append(topics, member)
 		}
 	}

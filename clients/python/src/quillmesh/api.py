@@ -252,11 +252,19 @@ CellView = TypedDict("CellView", {
 })
 
 ChargeAnswer = TypedDict("ChargeAnswer", {
+    "cache_read": NotRequired[int],
+    "cache_write": NotRequired[int],
     "call": NotRequired[str],
     "doc": str,
+    "for": NotRequired[str],
     "id": str,
+    "input": NotRequired[int],
+    "matter": NotRequired[str],
     "model": NotRequired[str],
+    "output": NotRequired[int],
+    "time": NotRequired[str],
     "tokens": int,
+    "unknown": NotRequired[int],
 })
 
 Reply = TypedDict("Reply", {
@@ -266,7 +274,6 @@ Reply = TypedDict("Reply", {
     "from_file": bool,
     "id": str,
     "in_doubt": NotRequired[bool],
-    "mentions": NotRequired[list[str]],
     "revision": int,
     "text": str,
     "time": str,
@@ -280,7 +287,6 @@ Thread = TypedDict("Thread", {
     "from_file": bool,
     "id": str,
     "in_doubt": NotRequired[bool],
-    "mentions": NotRequired[list[str]],
     "quote": str,
     "replies": list[Reply],
     "resolved": bool,
@@ -429,7 +435,6 @@ CommentRequest = TypedDict("CommentRequest", {
     "external": NotRequired[bool],
     "from": NotRequired[int],
     "id": str,
-    "mentions": NotRequired[list[str]],
     "reply_to": NotRequired[str],
     "text": str,
     "to": NotRequired[int],
@@ -553,11 +558,9 @@ DiskStatus = TypedDict("DiskStatus", {
 
 DocumentAnswer = TypedDict("DocumentAnswer", {
     "changed": NotRequired[str],
-    "matter": NotRequired[str],
     "name": str,
     "stale": bool,
     "title": NotRequired[str],
-    "unseen": NotRequired[bool],
 })
 
 DrainRequest = TypedDict("DrainRequest", {
@@ -581,18 +584,15 @@ EditRequest = TypedDict("EditRequest", {
     "tokens": NotRequired[int],
 })
 
-Event = TypedDict("Event", {
-    "doc": NotRequired[str],
-    "kind": str,
-    "matter": NotRequired[str],
-    "version": NotRequired[str],
+FilingAnswer = TypedDict("FilingAnswer", {
+    "also_in": NotRequired[list[str]],
+    "conflict": NotRequired[bool],
+    "matter": str,
+    "stale": bool,
 })
 
-EventsAnswer = TypedDict("EventsAnswer", {
-    "events": list[Event],
-    "more": bool,
-    "next": str,
-    "stale": bool,
+FilingRequest = TypedDict("FilingRequest", {
+    "matter": str,
 })
 
 FinishSignInRequest = TypedDict("FinishSignInRequest", {
@@ -727,10 +727,8 @@ Line = TypedDict("Line", {
 
 ListedDocument = TypedDict("ListedDocument", {
     "changed": NotRequired[str],
-    "matter": NotRequired[str],
     "name": str,
     "title": NotRequired[str],
-    "unseen": NotRequired[bool],
 })
 
 ListAnswer = TypedDict("ListAnswer", {
@@ -742,6 +740,22 @@ ListAnswer = TypedDict("ListAnswer", {
 ListView = TypedDict("ListView", {
     "id": str,
     "labels": list[str],
+})
+
+TeamMember = TypedDict("TeamMember", {
+    "group": NotRequired[str],
+    "name": NotRequired[str],
+    "role": str,
+})
+
+ListedMatter = TypedDict("ListedMatter", {
+    "client": str,
+    "conflict": NotRequired[bool],
+    "id": str,
+    "providers": NotRequired[list[str]],
+    "restricted": bool,
+    "team": list[TeamMember],
+    "title": str,
 })
 
 ListedShare = TypedDict("ListedShare", {
@@ -771,6 +785,31 @@ Match = TypedDict("Match", {
     "label": NotRequired[str],
     "text": str,
     "to": int,
+})
+
+MatterAnswer = TypedDict("MatterAnswer", {
+    "client": str,
+    "conflict": NotRequired[bool],
+    "id": str,
+    "providers": NotRequired[list[str]],
+    "restricted": bool,
+    "stale": bool,
+    "team": list[TeamMember],
+    "title": str,
+})
+
+MatterSettings = TypedDict("MatterSettings", {
+    "client": NotRequired[str],
+    "providers": NotRequired[list[str]],
+    "restricted": NotRequired[bool],
+    "team": NotRequired[list[TeamMember]],
+    "title": NotRequired[str],
+})
+
+MattersAnswer = TypedDict("MattersAnswer", {
+    "matters": list[ListedMatter],
+    "next": NotRequired[str],
+    "stale": bool,
 })
 
 MeAnswer = TypedDict("MeAnswer", {
@@ -1164,15 +1203,6 @@ SearchAnswer = TypedDict("SearchAnswer", {
     "version": str,
 })
 
-SeenAnswer = TypedDict("SeenAnswer", {
-    "stale": NotRequired[bool],
-    "version": NotRequired[str],
-})
-
-SeenRequest = TypedDict("SeenRequest", {
-    "version": str,
-})
-
 SettleRequest = TypedDict("SettleRequest", {
     "author": NotRequired[str],
     "base": str,
@@ -1238,13 +1268,20 @@ SliceAnswer = TypedDict("SliceAnswer", {
 
 SpendRow = TypedDict("SpendRow", {
     "agent": NotRequired[str],
+    "cache_read": int,
+    "cache_write": int,
     "charges": int,
     "day": str,
     "declared": int,
     "doc": NotRequired[str],
+    "for": NotRequired[str],
+    "input": int,
+    "matter": NotRequired[str],
     "measured": int,
     "model": NotRequired[str],
+    "output": int,
     "tokens": int,
+    "unknown": int,
 })
 
 SpendAnswer = TypedDict("SpendAnswer", {
@@ -1422,6 +1459,10 @@ VersionsAnswer = TypedDict("VersionsAnswer", {
     "versions": list[Dated],
 })
 
+WaitingAnswer = TypedDict("WaitingAnswer", {
+    "waiting": list[str],
+})
+
 WallRequest = TypedDict("WallRequest", {
     "docs": list[str],
     "groups": NotRequired[list[str]],
@@ -1448,14 +1489,12 @@ class Calls(ABC):
         after: str | None = None,
         limit: int | None = None,
         q: str | None = None,
-        matter: str | None = None,
-        author: str | None = None,
         fresh: bool | None = None,
     ) -> ListAnswer:
         """List or search documents, in pages."""
         return cast(ListAnswer, self._call(
             "GET", "/v1/docs", {},
-            query={"after": after, "limit": limit, "q": q, "matter": matter, "author": author, "fresh": fresh},
+            query={"after": after, "limit": limit, "q": q, "fresh": fresh},
             body={},
         ))
 
@@ -1534,7 +1573,6 @@ class Calls(ABC):
         external: bool | None = None,
         from_: int | None = None,
         id: str | None = None,
-        mentions: list[str] | None = None,
         reply_to: str | None = None,
         text: str,
         to: int | None = None,
@@ -1543,7 +1581,7 @@ class Calls(ABC):
         return cast(CommentAnswer, self._call(
             "POST", "/v1/docs/{doc}/comments", {"doc": doc},
             query={},
-            body={"author": author, "base": base, "external": external, "from": from_, "id": id, "mentions": mentions, "reply_to": reply_to, "text": text, "to": to},
+            body={"author": author, "base": base, "external": external, "from": from_, "id": id, "reply_to": reply_to, "text": text, "to": to},
         ))
 
     def resolve(
@@ -1620,6 +1658,19 @@ class Calls(ABC):
         return cast(HistoryAnswer, self._call(
             "GET", "/v1/docs/{doc}/history", {"doc": doc},
             query={"author": author, "from": from_, "to": to, "at": at, "suggestions": suggestions, "runs": runs, "after": after, "fresh": fresh, "limit": limit},
+            body={},
+        ))
+
+    def filing(
+        self,
+        doc: str,
+        *,
+        fresh: bool | None = None,
+    ) -> FilingAnswer:
+        """Say which matter a document is in."""
+        return cast(FilingAnswer, self._call(
+            "GET", "/v1/docs/{doc}/matter", {"doc": doc},
+            query={"fresh": fresh},
             body={},
         ))
 
@@ -1779,6 +1830,35 @@ class Calls(ABC):
         return cast(ToCheckAnswer, self._call(
             "GET", "/v1/docs/{doc}/to-check", {"doc": doc},
             query={"from": from_, "to": to, "after": after, "at": at, "fresh": fresh, "limit": limit},
+            body={},
+        ))
+
+    def list_matters(
+        self,
+        *,
+        after: str | None = None,
+        limit: int | None = None,
+        client: str | None = None,
+        prefix: str | None = None,
+        fresh: bool | None = None,
+    ) -> MattersAnswer:
+        """List the matters that the caller may see, in pages."""
+        return cast(MattersAnswer, self._call(
+            "GET", "/v1/matters", {},
+            query={"after": after, "limit": limit, "client": client, "prefix": prefix, "fresh": fresh},
+            body={},
+        ))
+
+    def matter(
+        self,
+        id: str,
+        *,
+        fresh: bool | None = None,
+    ) -> MatterAnswer:
+        """Show a matter, with its team."""
+        return cast(MatterAnswer, self._call(
+            "GET", "/v1/matters/{id}", {"id": id},
+            query={"fresh": fresh},
             body={},
         ))
 
