@@ -274,6 +274,7 @@ Reply = TypedDict("Reply", {
     "from_file": bool,
     "id": str,
     "in_doubt": NotRequired[bool],
+    "mentions": NotRequired[list[str]],
     "revision": int,
     "text": str,
     "time": str,
@@ -287,6 +288,7 @@ Thread = TypedDict("Thread", {
     "from_file": bool,
     "id": str,
     "in_doubt": NotRequired[bool],
+    "mentions": NotRequired[list[str]],
     "quote": str,
     "replies": list[Reply],
     "resolved": bool,
@@ -435,6 +437,7 @@ CommentRequest = TypedDict("CommentRequest", {
     "external": NotRequired[bool],
     "from": NotRequired[int],
     "id": str,
+    "mentions": NotRequired[list[str]],
     "reply_to": NotRequired[str],
     "text": str,
     "to": NotRequired[int],
@@ -558,9 +561,11 @@ DiskStatus = TypedDict("DiskStatus", {
 
 DocumentAnswer = TypedDict("DocumentAnswer", {
     "changed": NotRequired[str],
+    "matter": NotRequired[str],
     "name": str,
     "stale": bool,
     "title": NotRequired[str],
+    "unseen": NotRequired[bool],
 })
 
 DrainRequest = TypedDict("DrainRequest", {
@@ -582,6 +587,20 @@ EditRequest = TypedDict("EditRequest", {
     "reason": NotRequired[str],
     "reservation": NotRequired[str],
     "tokens": NotRequired[int],
+})
+
+Event = TypedDict("Event", {
+    "doc": NotRequired[str],
+    "kind": str,
+    "matter": NotRequired[str],
+    "version": NotRequired[str],
+})
+
+EventsAnswer = TypedDict("EventsAnswer", {
+    "events": list[Event],
+    "more": bool,
+    "next": str,
+    "stale": bool,
 })
 
 FilingAnswer = TypedDict("FilingAnswer", {
@@ -727,8 +746,10 @@ Line = TypedDict("Line", {
 
 ListedDocument = TypedDict("ListedDocument", {
     "changed": NotRequired[str],
+    "matter": NotRequired[str],
     "name": str,
     "title": NotRequired[str],
+    "unseen": NotRequired[bool],
 })
 
 ListAnswer = TypedDict("ListAnswer", {
@@ -1203,6 +1224,15 @@ SearchAnswer = TypedDict("SearchAnswer", {
     "version": str,
 })
 
+SeenAnswer = TypedDict("SeenAnswer", {
+    "stale": NotRequired[bool],
+    "version": NotRequired[str],
+})
+
+SeenRequest = TypedDict("SeenRequest", {
+    "version": str,
+})
+
 SettleRequest = TypedDict("SettleRequest", {
     "author": NotRequired[str],
     "base": str,
@@ -1489,12 +1519,14 @@ class Calls(ABC):
         after: str | None = None,
         limit: int | None = None,
         q: str | None = None,
+        matter: str | None = None,
+        author: str | None = None,
         fresh: bool | None = None,
     ) -> ListAnswer:
         """List or search documents, in pages."""
         return cast(ListAnswer, self._call(
             "GET", "/v1/docs", {},
-            query={"after": after, "limit": limit, "q": q, "fresh": fresh},
+            query={"after": after, "limit": limit, "q": q, "matter": matter, "author": author, "fresh": fresh},
             body={},
         ))
 
@@ -1573,6 +1605,7 @@ class Calls(ABC):
         external: bool | None = None,
         from_: int | None = None,
         id: str | None = None,
+        mentions: list[str] | None = None,
         reply_to: str | None = None,
         text: str,
         to: int | None = None,
@@ -1581,7 +1614,7 @@ class Calls(ABC):
         return cast(CommentAnswer, self._call(
             "POST", "/v1/docs/{doc}/comments", {"doc": doc},
             query={},
-            body={"author": author, "base": base, "external": external, "from": from_, "id": id, "reply_to": reply_to, "text": text, "to": to},
+            body={"author": author, "base": base, "external": external, "from": from_, "id": id, "mentions": mentions, "reply_to": reply_to, "text": text, "to": to},
         ))
 
     def resolve(
@@ -1764,6 +1797,34 @@ class Calls(ABC):
             body={},
         ))
 
+    def seen(
+        self,
+        doc: str,
+        *,
+        author: str | None = None,
+        fresh: bool | None = None,
+    ) -> SeenAnswer:
+        """Say how much of a document the caller has seen."""
+        return cast(SeenAnswer, self._call(
+            "GET", "/v1/docs/{doc}/seen", {"doc": doc},
+            query={"author": author, "fresh": fresh},
+            body={},
+        ))
+
+    def set_seen(
+        self,
+        doc: str,
+        *,
+        author: str | None = None,
+        version: str,
+    ) -> SeenAnswer:
+        """Move the caller's place in a document on."""
+        return cast(SeenAnswer, self._call(
+            "PUT", "/v1/docs/{doc}/seen", {"doc": doc},
+            query={"author": author},
+            body={"version": version},
+        ))
+
     def list_suggestions(
         self,
         doc: str,
@@ -1830,6 +1891,24 @@ class Calls(ABC):
         return cast(ToCheckAnswer, self._call(
             "GET", "/v1/docs/{doc}/to-check", {"doc": doc},
             query={"from": from_, "to": to, "after": after, "at": at, "fresh": fresh, "limit": limit},
+            body={},
+        ))
+
+    def events(
+        self,
+        *,
+        after: str | None = None,
+        limit: int | None = None,
+        kinds: str | None = None,
+        matter: str | None = None,
+        to: str | None = None,
+        team: str | None = None,
+        author: str | None = None,
+    ) -> EventsAnswer:
+        """Say what has changed in any document since a cursor; a stream if the request accepts text/event-stream."""
+        return cast(EventsAnswer, self._call(
+            "GET", "/v1/events", {},
+            query={"after": after, "limit": limit, "kinds": kinds, "matter": matter, "to": to, "team": team, "author": author},
             body={},
         ))
 
