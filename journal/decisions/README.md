@@ -124,6 +124,7 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 
 ## What clients meet
 
+- [Events](events.md): positions in the records and one encrypted cursor, in the place of a log of events; a miss that only real processes showed.
 - [An edit's way through HTTP](api-edit-path.md): a strict parser, and bounded memory for slow clients.
   **Partly replaced:** its fixed memory for bodies, by [a share of the budget](containment.md).
 - [Agents' tools](api-agents-tools.md): searches used to share the next copy of the text; a replace must name its base.
