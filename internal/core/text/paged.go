@@ -51,7 +51,7 @@ func (s *pagedArray[T]) copyPage(n, size int, g *generations) {
 // push needs no copy, since a frozen array does not look past its own end.
 func (s *pagedArray[T]) push(item T, g *generations) {
 	n, i := s.count/arrayPageSize, s.count%arrayPageSize
-	size := min(max(2*s.count, 1), arrayPageSize)
+	size := min(i+max(min(s.count, 16), s.count/6, 1), arrayPageSize) // The spare room is never much of the whole.
 	if i == 0 {
 		s.pages = append(s.pages, arrayPage[T]{make([]T, size), g.now})
 	} else if i == len(s.pages[n].items) {
@@ -59,6 +59,20 @@ func (s *pagedArray[T]) push(item T, g *generations) {
 	}
 	s.pages[n].items[i] = item
 	s.count++
+}
+
+// trimBefore is dropBefore that frees part of a page too, if that has most of the items. A short window would otherwise keep a page for each site.
+func (s *pagedArray[T]) trimBefore(i uint32, g *generations) {
+	s.dropBefore(i)
+	dropped := int((i - s.first) & dotMask)
+	if dropped == 0 || 2*dropped < s.count {
+		return
+	}
+	rest := pagedArray[T]{first: i & dotMask}
+	for ; rest.count < s.count-dropped; i++ {
+		rest.push(s.get(i), g)
+	}
+	*s = rest
 }
 
 // dropBefore frees what it can of the items before index i.
