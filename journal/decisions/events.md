@@ -61,7 +61,21 @@ On a quiet machine of 32 cores, 20 s each, three alternate runs, with nobody fol
 The difference is within the runs' spread. An edit stores one number, and `internal/check/cost` did not move by its 3%. A checkpoint adds a delete and a put for each position that moved.
 A node with no stream does nothing. One with any asks each shard five times a second, which wakes the sleeping ones.
 
-FIGURES
+## How fast it is
+
+The two benchmarks in `internal/check/following`, on the same machine, with security on and one node a site. Three runs each, with every event checked.
+
+| | the aim | measured |
+| --- | --- | --- |
+| a cursor from before 100,000 documents were created and edited, after a restart: events a second | 10,000 | 51,800, 53,400, 48,600 |
+| the same with `matter`: changes passed a second | | 418,000, 372,000, 482,000 |
+| 30,000 streams, ten for each matter, at 2,000 edits/s on the standard links: from an edit's send to its event, p50, ms | | 226, 218, 218 |
+| the same: p99; longest | 2,000 | 471, 403, 401; 781, 518, 555 |
+| the same: cores; resident MB, of a node with 10,000 streams | | 3.5, 3.2, 3.1; about 1,300 |
+
+The last documents of the first benchmark come from replayed logs, and not from the index. A million documents were not tried.
+The delay's floor is the links' 40 to 200 ms and half of the hub's 200 ms, so the median is near it. The cores are not: they include the edits, and 6,700 writes a second through HTTP/2 and TLS, and were not profiled.
+Two streams shared each connection, and all 30,000 took 14 s to connect.
 
 ## What is left
 
