@@ -15,7 +15,8 @@ type Node interface {
 	Site() string
 	Name() string
 	Ready() bool
-	CaughtUp() bool
+	KeepsUp() bool
+	IsPrompt() bool
 	Starved() bool
 	Period() time.Duration
 	Format() wire.Format

@@ -38,6 +38,7 @@ type News struct {
 	ReadsFormat int    // the newest
 	SavedTable  uint64 // the digest of the one on its disk
 	HeardWhole  mesh.SiteSet
+	SlowDisk    bool // see Directory.SetSlowDisk
 	Flags
 }
 
@@ -53,6 +54,7 @@ func (n *News) proto() *pb.News {
 		Late: n.Late, Handicap: uint32(n.Handicap),
 		UnixMicroseconds: n.Wall.UnixMicro(), ClusterId: n.ClusterID, HadDisk: n.HadDisk, Url: []byte(n.URL), Build: []byte(n.Build),
 		MemoryBytes: n.MemoryBytes, HistoryNanoseconds: int64(n.History), ReadsFormat: uint32(n.ReadsFormat), SavedTable: n.SavedTable, HeardWhole: uint32(n.HeardWhole),
+		SlowDisk: n.SlowDisk,
 	}
 }
 
@@ -64,7 +66,7 @@ func newsFromProto(m *pb.News) News {
 		},
 		Wall: time.UnixMicro(m.GetUnixMicroseconds()), ClusterID: m.GetClusterId(), HadDisk: m.GetHadDisk(), ReadsFormat: int(m.GetReadsFormat()),
 		URL: string(m.GetUrl()), Build: string(m.GetBuild()), Flags: Flags{m.GetMemoryBytes(), time.Duration(m.GetHistoryNanoseconds())},
-		SavedTable: m.GetSavedTable(), HeardWhole: mesh.SiteSet(m.GetHeardWhole()),
+		SavedTable: m.GetSavedTable(), HeardWhole: mesh.SiteSet(m.GetHeardWhole()), SlowDisk: m.GetSlowDisk(),
 	}
 }
 

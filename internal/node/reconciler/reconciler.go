@@ -7,6 +7,7 @@ package reconciler
 
 import (
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -90,7 +91,7 @@ type Reconciler[R Replica] struct {
 	readers           [mesh.Shards]atomic.Int32           // see Keep
 	plan              atomic.Pointer[[mesh.Shards]string]
 	ready             atomic.Bool
-	draining          atomic.Bool
+	draining, limping atomic.Bool
 	forcedUntil       atomic.Int64
 	failingUntil      atomic.Int64
 }
@@ -198,8 +199,18 @@ func (r *Reconciler[R]) SetLate(is bool) { r.planner.isLate = is }
 // Force is an operator's word that this site's missing nodes are gone for good, so their shards move without waiting.
 func (r *Reconciler[R]) Force() { r.forcedUntil.Store(int64(r.env.Now().Add(forceFor))) }
 
+// SetLimping says whether this node's disk has been slow for long. It then drains, if a neighbour would do better.
+func (r *Reconciler[R]) SetLimping(limping bool) { r.limping.Store(limping) }
+
 // Unwilling reports whether this node is draining, or its disk is failing.
-func (r *Reconciler[R]) Unwilling() bool { return r.draining.Load() || r.Failing() }
+func (r *Reconciler[R]) Unwilling() bool { return r.drains() || r.Failing() }
+
+func (r *Reconciler[R]) drains() bool {
+	isBetter := func(p *directory.Peer) bool {
+		return p.Site == r.site && p.Up(r.env.Now()) && !p.News().Unwilling() && !p.News().SlowDisk
+	}
+	return r.draining.Load() || r.limping.Load() && slices.ContainsFunc(r.directory.Peers(), isBetter)
+}
 
 // Failing reports whether its disk is full, failing or hung.
 func (r *Reconciler[R]) Failing() bool {
@@ -311,13 +322,15 @@ func (r *Reconciler[R]) currentCondition(shard mesh.Shard) *replica.Condition {
 
 // announce tells the others what this node is doing about moves. A replica that has left has been stopped by now.
 func (r *Reconciler[R]) announce() {
-	a := directory.Announcement{Leaving: r.planner.mover.Leaving, Watching: r.copies, Draining: r.draining.Load(), Failing: r.Failing()}
+	a := directory.Announcement{Leaving: r.planner.mover.Leaving, Watching: r.copies, Draining: r.drains(), Failing: r.Failing()}
 	a.Late, a.Handicap = r.planner.isLate, r.planner.strain.Handicap
 	if !r.Ready() {
 		a.Watching = placement.All
 	}
 	for shard := range placement.All.Each() {
-		if r.planner.inputs.Plan[shard] == r.directory.Name() {
+		host := r.directory.Layout().Neighbour(shard)
+		isOrphaned := host != nil && !host.Up(r.env.Now()) // Any node must be able to say what it waits for.
+		if r.planner.inputs.Plan[shard] == r.directory.Name() || isOrphaned {
 			a.Watching = a.Watching.With(shard)
 		}
 		learner := r.learners[shard].Load()
