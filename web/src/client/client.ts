@@ -471,7 +471,12 @@ export class Client {
     return this.persist(async (link) => {
       const parser = new EventParser<{ type: string; data: DocEvent & { stale?: boolean } }>();
       // A node sends its status at least every 15 s.
-      const call = { query: eventQuery({ ...options, after: cursor }), headers: { Accept: "text/event-stream" }, patienceMs: 20_000 };
+      const call = {
+        query: eventQuery({ ...options, after: cursor }),
+        headers: { Accept: "text/event-stream" },
+        patienceMs: 20_000,
+        overdueMs: 20_000,
+      };
       let staleStatuses = 0;
       for await (const text of link.stream("/v1/events", call, signal)) {
         const events: DocEvent[] = [];
