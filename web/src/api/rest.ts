@@ -256,6 +256,8 @@ export interface CommentRequest {
   from?: number;
   /** chosen as an edit's is, and not that of any edit */
   id: string;
+  /** up to 20 names of people or agents, whose events then have it under to=me */
+  mentions?: string[];
   /** the ID of a comment */
   reply_to?: string;
   text: string;
@@ -385,9 +387,12 @@ export interface DiskStatus {
 export interface DocumentAnswer {
   /** the latest time of any edit, suggestion, comment or title */
   changed?: string;
+  matter?: string;
   name: string;
   stale: boolean;
   title?: string;
+  /** in a list: it has changed since the caller's place in it, or they have none */
+  unseen?: boolean;
 }
 
 export interface DrainRequest {
@@ -427,6 +432,25 @@ export interface EditRequest {
   reservation?: string;
   /** the edit's cost */
   tokens?: number;
+}
+
+export interface Event {
+  /** absent from a reset */
+  doc?: string;
+  /** created, changed, comment, suggestion, decision, turn, erased, or reset */
+  kind: string;
+  matter?: string;
+  /** has the change: read with this as after. An erased document has none */
+  version?: string;
+}
+
+export interface EventsAnswer {
+  events: Event[];
+  /** ask again at once: the page is full, or its time ran out */
+  more: boolean;
+  /** the cursor for the next request, at any node and at any later time */
+  next: string;
+  stale: boolean;
 }
 
 export interface Field {
@@ -659,8 +683,11 @@ export interface ListedCredential {
 export interface ListedDocument {
   /** the latest time of any edit, suggestion, comment or title */
   changed?: string;
+  matter?: string;
   name: string;
   title?: string;
+  /** in a list: it has changed since the caller's place in it, or they have none */
+  unseen?: boolean;
 }
 
 export interface ListedHold {
@@ -1134,6 +1161,7 @@ export interface Reply {
   id: string;
   /** its file may have been another deal's, so any person may say whether it is external */
   in_doubt?: boolean;
+  mentions?: string[];
   /** how often its author has changed it */
   revision: number;
   text: string;
@@ -1285,6 +1313,17 @@ export interface SearchAnswer {
   staleness_ms: number;
   /** how many matches the range holds */
   total: number;
+  version: string;
+}
+
+export interface SeenAnswer {
+  stale?: boolean;
+  /** all that the caller has seen; absent if they have never said */
+  version?: string;
+}
+
+export interface SeenRequest {
+  /** that the caller has been shown, however old */
   version: string;
 }
 
@@ -1724,6 +1763,7 @@ export interface Thread {
   id: string;
   /** its file may have been another deal's, so any person may say whether it is external */
   in_doubt?: boolean;
+  mentions?: string[];
   /** the words as its author saw them, cut to 16,384 characters */
   quote: string;
   replies: Reply[];
