@@ -1,6 +1,9 @@
 package redline
 
-import "time"
+import (
+	"sync"
+	"time"
+)
 
 // effort bounds a comparison, by the clock or by the steps that it takes.
 type effort struct {
@@ -55,19 +58,21 @@ func (m *myers) middle(a, b []int32) (x, y int, found bool) {
 		return 0, 0, false
 	}
 	steps := min((len(a)+len(b)+1)/2, enough)
-	forward, backward := newFront(a, b, steps, false), newFront(a, b, steps, true)
+	room := spareRoom.Get().(*frontRoom)
+	defer spareRoom.Put(room)
+	forward, backward := newFront(a, b, room[0][:], false), newFront(a, b, room[1][:], true)
 	m.effort.steps -= steps
 	for d := 0; d <= steps; d++ {
 		if m.effort.isSpent() || !forward.advance(d, m.effort) {
 			return 0, 0, false
 		}
-		if x, y, met := forward.meets(backward, d); met {
+		if x, y, met := forward.meets(&backward, d); met {
 			return x, y, true
 		}
 		if !backward.advance(d, m.effort) {
 			return 0, 0, false
 		}
-		if x, y, met := forward.meets(backward, d); met {
+		if x, y, met := forward.meets(&backward, d); met {
 			return x, y, true
 		}
 	}
@@ -75,56 +80,58 @@ func (m *myers) middle(a, b []int32) (x, y int, found bool) {
 }
 
 // front holds, for each diagonal k = x - y, the furthest x reached from one end, or -1.
+// Most searches end within a few differences, so a diagonal is cleared only when the front comes near it.
 type front struct {
 	a, b         []int32
 	reversed     bool
-	reach        []int
+	reach        []int32 // diagonal k is at centre + k
 	bestX, bestY int
 }
 
-func newFront(a, b []int32, steps int, reversed bool) *front {
-	f := &front{a: a, b: b, reversed: reversed, reach: make([]int, 2*steps+1)}
-	for i := range f.reach {
-		f.reach[i] = -1
-	}
-	return f
-}
+// centre leaves room for a cleared diagonal beyond the last on each side.
+const centre = enough + 2
 
-func (f *front) on(k int) int {
-	if i := k + len(f.reach)/2; i >= 0 && i < len(f.reach) {
-		return f.reach[i]
-	}
-	return -1
+// frontRoom is for a search's two fronts.
+type frontRoom [2][2*centre + 1]int32
+
+var spareRoom = sync.Pool{New: func() any { return new(frontRoom) }}
+
+func newFront(a, b []int32, room []int32, reversed bool) front {
+	room[centre-1], room[centre], room[centre+1] = -1, -1, -1
+	return front{a: a, b: b, reversed: reversed, reach: room}
 }
 
 // longRun is a run of equal tokens that is worth a look at the clock. In a repetitive text every diagonal has one.
 const longRun = 1024
 
-// advance finds how far d differences reach, unless the effort is spent.
+// advance finds how far d differences reach, unless the effort is spent. Call it for each d in turn, from zero.
 func (f *front) advance(d int, e *effort) bool {
+	reach, lenA, lenB := f.reach, len(f.a), len(f.b)
+	reach[centre-d-2], reach[centre+d+2] = -1, -1
 	for k := -d; k <= d; k += 2 {
-		x := f.on(k)
+		near := reach[centre+k-1 : centre+k+2]
+		right, x, down := int(near[0]), int(near[1]), int(near[2])
 		if d == 0 {
 			x = 0
 		}
-		if down := f.on(k + 1); down >= 0 && down-k <= len(f.b) {
+		if down-k <= lenB {
 			x = max(x, down)
 		}
-		if right := f.on(k - 1); right >= 0 && right < len(f.a) {
+		if right >= 0 && right < lenA {
 			x = max(x, right+1)
 		}
 		if x < 0 {
 			continue
 		}
 		from := x
-		for x < len(f.a) && x-k < len(f.b) && f.same(x, x-k) {
+		for end := min(lenA, lenB+k); x < end && f.same(x, x-k); {
 			x++
 		}
 		e.steps -= 1 + x - from
 		if x-from > longRun && e.isSpent() {
 			return false
 		}
-		if f.reach[k+len(f.reach)/2] = x; 2*x-k > f.bestX+f.bestY {
+		if near[1] = int32(x); 2*x-k > f.bestX+f.bestY {
 			f.bestX, f.bestY = x, x-k
 		}
 	}
@@ -138,9 +145,15 @@ func (f *front) same(x, y int) bool {
 	return f.a[x] == f.b[y]
 }
 
+// meets looks only at the diagonals that both fronts can have reached with d differences, and only once they have come far enough.
 func (f *front) meets(backward *front, d int) (x, y int, met bool) {
-	for k := -d; k <= d; k += 2 {
-		if x, back := f.on(k), backward.on(len(f.a)-len(f.b)-k); x >= 0 && back >= 0 && x+back >= len(f.a) {
+	if f.bestX+f.bestY+backward.bestX+backward.bestY < len(f.a)+len(f.b) {
+		return 0, 0, false
+	}
+	gap := len(f.a) - len(f.b)
+	first := max(-d, gap-d)
+	for k := first + (first+d)%2; k <= min(d, gap+d); k += 2 {
+		if x, back := int(f.reach[centre+k]), int(backward.reach[centre+gap-k]); x >= 0 && back >= 0 && x+back >= len(f.a) {
 			return x, x - k, true
 		}
 	}

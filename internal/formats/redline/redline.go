@@ -153,10 +153,8 @@ func number(text string, split func(string) iter.Seq[string], numbers map[string
 func words(s string) iter.Seq[string] {
 	return func(yield func(string) bool) {
 		for s != "" {
-			n := strings.IndexFunc(s, endsWord)
-			if n < 0 {
-				n = len(s)
-			} else if n == 0 {
+			n := wordLength(s)
+			if n == 0 {
 				_, n = utf8.DecodeRuneInString(s)
 			}
 			if !yield(s[:n]) {
@@ -165,6 +163,19 @@ func words(s string) iter.Seq[string] {
 			s = s[n:]
 		}
 	}
+}
+
+// wordLength is the bytes of the word with which s begins. Plain letters, which most are, need no decoding.
+func wordLength(s string) (n int) {
+	for ; n < len(s) && s[n] < utf8.RuneSelf; n++ {
+		if lower := s[n] | 0x20; (lower < 'a' || lower > 'z') && (s[n] < '0' || s[n] > '9') {
+			return n
+		}
+	}
+	if rest := strings.IndexFunc(s[n:], endsWord); rest >= 0 {
+		return n + rest
+	}
+	return len(s)
 }
 
 func endsWord(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) && !unicode.IsMark(r) }

@@ -1,6 +1,7 @@
 package redline
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
 	"runtime"
@@ -175,4 +176,45 @@ func apply(old string, changes []Change) string {
 		done = c.At + len(c.Deleted)
 	}
 	return built.String() + old[done:]
+}
+
+// BenchmarkWorkedOver has what a minute of the Day load leaves: many clauses touched, and a few rewritten beyond recognition.
+func BenchmarkWorkedOver(b *testing.B) {
+	old, new := workedOver(1, 3000)
+	for b.Loop() {
+		Compare(old, new, 40, time.Now().Add(time.Hour))
+	}
+}
+
+func workedOver(seed uint64, clauses int) (old, new string) {
+	random := rand.New(rand.NewPCG(seed, 0))
+	vocabulary := strings.Fields("the Buyer shall pay, Seller naïve 30 days (Åsa) of notice; e\u0301 under_this Agreement 契約 \xff within any £5")
+	var before, after strings.Builder
+	for clause := range clauses {
+		for range 150 {
+			word := fmt.Sprint(vocabulary[random.IntN(len(vocabulary))], random.IntN(20), " ")
+			before.WriteString(word)
+			if random.IntN(1+clause/40) == 0 && clause%8 != 7 {
+				word = strings.Repeat(vocabulary[random.IntN(len(vocabulary))]+" ", random.IntN(3))
+			}
+			after.WriteString(word)
+		}
+		before.WriteString("\n")
+		after.WriteString("\n")
+	}
+	return before.String(), after.String()
+}
+
+// What CompareInSteps gives becomes an edit, and should not depend on the node that is asked. The checksum is that of release 0.3.
+func TestChangesAreThoseOfEarlierReleases(t *testing.T) {
+	sum := sha256.New()
+	for seed := range uint64(40) {
+		old, new := workedOver(seed, 1+int(seed))
+		for _, steps := range []int{100, 10_000, 300_000, 1 << 40} {
+			fmt.Fprintln(sum, CompareInSteps(old, new[:len(new)/int(1+seed%3)], steps))
+		}
+	}
+	if got := fmt.Sprintf("%x", sum.Sum(nil)[:8]); got != "a277f9937817b331" {
+		t.Errorf("the changes have the checksum %s", got)
+	}
 }
