@@ -12,7 +12,7 @@ import (
 
 // No shard is handed off while a site is retired. A node that must be rid of its shards then yields: its pongs name no replica,
 // so a neighbour takes over as after a crash, and it goes on running meanwhile, as one of that takeover's attesters.
-// It leaves the neighbour no handoff state, since a successor would ask for no attesters: see journal/decisions/beside-a-retired-site.md.
+// It leaves the neighbour no handoff state, which one of release 0.3 would inherit without attesters: see journal/decisions/beside-a-retired-site.md.
 
 const (
 	// yieldFor is twice what a takeover needs. The shards take no edits meanwhile.

@@ -30,7 +30,7 @@ The handoff would cost one view change where the takeover costs about 3.5 s, and
 With all four, no split is reachable with a claim, a handoff and a crash (6.5 million states), or with two handoffs and a crash (1.8 million). [The model](beside-a-retired-site.patch) has two nodes a site.
 With three, a replaced host's handoff could outbid the takeover, which only reasoning has covered.
 
-**A lead.** Today a neighbour that takes over asks the old host for its state, if that still answers, as it does with a hung disk. Beside a retired site that is a handoff without rules 3 and 4. Their counterexamples need an old disk and a second move. We have not played one on the real code.
+A neighbour that took over used to inherit from an old host that still answered, as one does with a hung disk. Beside a retired site that was a handoff without rules 3 and 4, and [it could lose edits](../bugs/0.4/hung-host.md).
 
 ## What was built
 

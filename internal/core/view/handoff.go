@@ -27,6 +27,10 @@ type Handoff struct {
 	Runs    []shardlog.Run // the end of its logs
 }
 
+// isInheritable is false of a pledged incarnation. Its neighbour may have claimed the shard from a host whose disk hangs, and which
+// forgets that claim in a reboot. A successor needs no attesters, so it would be a second partner for the other voter.
+func (h *Handoff) isInheritable() bool { return !h.State.Installed.IsZero() && h.State.Pledge == 0 }
+
 // succession is a promoted learner's side of a handoff.
 type succession struct {
 	votes      Votes    // the predecessor's, which speak for the site even if this replica never succeeds it
@@ -57,7 +61,7 @@ func (m *Machine) Succeed() *Handoff {
 	if h == nil {
 		return nil
 	}
-	possible := m.learner && !h.State.Installed.IsZero()
+	possible := m.learner && h.isInheritable()
 	succeeds := possible && m.holdsAllOf(h)
 	if possible && !succeeds && m.since(m.succession.promotedAt) < m.successionPatience() {
 		return nil

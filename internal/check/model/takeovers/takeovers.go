@@ -22,9 +22,10 @@ const (
 	TrustAllPartners Weakening = "let a stand-in count all the partner's nodes, though they have restarted"
 	SpareOwnDisk     Weakening = "ask no attesters of a host that has restarted on its own disk"
 	TrustSealed      Weakening = "count a node that has restarted with a seal, which may lie on a machine that it had left"
+	Inherit          Weakening = "let a node that claims the shard inherit from a host that still answers"
 )
 
-var Weakenings = []Weakening{NoAttesters, EitherHalf, OwnClaimOnly, WithoutPartner, TrustRestarted, TrustAllPartners, SpareOwnDisk, TrustSealed}
+var Weakenings = []Weakening{NoAttesters, EitherHalf, OwnClaimOnly, WithoutPartner, TrustRestarted, TrustAllPartners, SpareOwnDisk, TrustSealed, Inherit}
 
 // Node n is at site n%2.
 const nodes = 4
@@ -103,6 +104,7 @@ func Check(bounds Bounds, weakened Weakening) (states int, err error) {
 		for n := range nodes {
 			m.gossip(s, n)
 			m.crash(s, n)
+			m.inherit(s, n)
 			if splits := m.takeOver(s, n); splits {
 				return len(m.from), fmt.Errorf("%s takes over beside a host that was replaced, after %q", nameOf(n), m.historyOf(s))
 			}
@@ -129,6 +131,19 @@ func (m *search) gossip(s state, n int) {
 	}
 	informed.nodes[n].informed = true
 	m.reach(informed, step{s, "hears all but", n, n})
+}
+
+// inherit makes a stand-in the same incarnation as its neighbour, which stops on hearing of the claim. Nobody asks for attesters then.
+func (m *search) inherit(s state, n int) {
+	own, giver := s.nodes[n], s.nodes[n^2]
+	if m.weakened != Inherit || !own.standsIn || !giver.works || own.table.merged(giver.table).host(n%2) != n {
+		return
+	}
+	next := s
+	next.learn(n^2, giver.table.merged(own.table))
+	heir := &next.nodes[n]
+	heir.view, heir.works, heir.standsIn, heir.isOld = giver.view, true, false, false
+	m.reach(next, step{s, "inherits from", n, n ^ 2})
 }
 
 func startOf(n int, first table) node {
