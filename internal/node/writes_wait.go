@@ -55,16 +55,9 @@ func (n *Node) describeWait(s *ShardStatus, layout *directory.Layout) *ShardWait
 		return nil
 	}
 	wait := &ShardWait{For: slices.Clone(s.BadDisks), Lasts: s.StalenessMS >= lastsFrom.Milliseconds() && !n.hasHostElsewhere(shard)}
-	var survivors [mesh.Sites]*view.Survivor
-	for site := range mesh.Everyone.All() {
-		host := layout.Hosts[site][shard]
-		report, isCurrent := host.Report(shard, now)
-		if site == n.site && n.replicas.Current(shard) != nil {
-			report.Status, isCurrent = n.directory.OwnStatus(shard), true
-		}
-		if isCurrent {
-			survivors[site] = &view.Survivor{State: report.State, Progress: report.Progress, MayHaveRival: !n.directory.HearsAllOf(site, now)}
-		} else if host != nil && (!host.Up(now) || host.News().Failing) {
+	survivors := n.directory.Survivors(shard, layout, n.replicas.Current(shard) != nil)
+	for site, survivor := range survivors {
+		if host := layout.Hosts[site][shard]; survivor == nil && host != nil && (!host.Up(now) || host.News().Failing) {
 			wait.For = append(wait.For, host.ID)
 		}
 	}

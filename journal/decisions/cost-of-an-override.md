@@ -22,7 +22,7 @@ Each surviving replica gets one **standing**: current, unproven, old or blank. `
 "Current" is narrower than having kept running, in three ways:
 
 - A voter that has promised a view of three proves nothing alone. The other two may have installed it, and gone on.
-- Every other node of its site must answer, and have heard the whole site. A silent neighbour may have taken over with the lost site.
+- Every other node of its site must answer, and must have heard its whole site and the partner's since it started. A silent neighbour may have taken over with the lost site, and one that has restarted may have forgotten that it did.
 - It must be a full copy. A vote is no text.
 
 A replica that has resumed on a seal is only unproven, since the seal may lie on a machine that its site has left.
@@ -39,4 +39,6 @@ An override acts on every shard that waits, so `status` gives the worst of their
 `TestAnOverrideThatIsCalledFreeLosesNothing` loses a site for good under load, often just as another returns, restarts or goes back to an old disk. It overrides if the cost is none, or conditional with true disks.
 In 200 seeds, 34 overrides were free by one voter, 12 by two sites, and 41 conditional. None lost anything. In 46 more the cost was higher, or a disk had gone back, and none was tried.
 
-The simulator's sites have one node there, so the rule about silent neighbours is only reasoned.
+The sites have one node there. An independent check added node groups, in `TestAnOverrideOfNodeGroupsThatIsCalledFreeLosesNothing`, and **found the first rule about neighbours wrong**.
+It asked only that they had heard their own site. But a neighbour takes over just when the host cannot hear it. If it then lost its disk, and the partner was lost too, the old host called an override free that gave up their edits.
+The node that was asked also left itself out of the neighbours.

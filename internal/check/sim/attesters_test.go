@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/check/known"
+	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
 // A node of A is down, and its neighbours have its shards. C is then retired, and B reboots on its own disks.
@@ -35,11 +36,13 @@ func TestBugEditsGoOnAfterARebootBesideARetiredSiteAndAStoppedNode(t *testing.T)
 	}
 }
 
-func (g *groups) expectEditsAtA(when string) {
+func (g *groups) expectEditsAtA(when string) { g.expectEditsAt(0, when) }
+
+func (g *groups) expectEditsAt(site mesh.Site, when string) {
 	g.chooseEntries()
 	for _, doc := range g.setup.Docs {
 		acknowledged := false
-		g.keepTrying(g.sites[0], doc, func() bool { return !acknowledged }, func() { acknowledged = true })
+		g.keepTrying(g.sites[site], doc, func() bool { return !acknowledged }, func() { acknowledged = true })
 		if !g.await(15*time.Second, func() bool { return acknowledged }) {
 			g.failf("stuck: no edit of %s is acknowledged %s", doc, when)
 			return

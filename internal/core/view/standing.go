@@ -43,7 +43,7 @@ func (p *Proposal) standing(site mesh.Site, r *request) Standing {
 type Survivor struct {
 	State    State
 	Progress peers.Progress
-	// MayHaveRival says that another node of its site is silent, and so may have taken its place unheard.
+	// MayHaveRival says that another node of its site is silent or has restarted, and so may have taken its place unheard.
 	MayHaveRival bool
 }
 

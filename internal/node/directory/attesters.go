@@ -48,11 +48,6 @@ func (d *Directory) OthersCanAttest(partner mesh.Site, now mesh.Instant) bool {
 	return allPartners || most
 }
 
-// HearsAllOf reports whether no node of a site can have taken a shard over unknown to this one. One that has restarted may have forgotten that it did.
-func (d *Directory) HearsAllOf(site mesh.Site, now mesh.Instant) bool {
-	return !slices.ContainsFunc(d.Peers(), func(p *Peer) bool { return p.Site == site && !(p.Up(now) && p.isInformed(site, site)) })
-}
-
 // areEnough assumes that only one site's disks have gone back. If that is the partner's, a replica that has not moved knows all that it must.
 func (d *Directory) areEnough(q view.Pairing, isInformed bool, attests func(*Peer) bool) bool {
 	if allPartners, most := d.count(q.Partner, isInformed, func(p *Peer) bool { return p.isInformed(d.site, q.Partner) && attests(p) }); allPartners || most {
