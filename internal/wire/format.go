@@ -31,6 +31,10 @@ const (
 	Extensions
 	// ChosenPlaces is the mark on an object's place that wins over a concurrent move of its former words.
 	ChosenPlaces
+	// Events need every node to keep the positions in documents' records, and to read what entries say for their sake.
+	Events
+	// Visits are the places in a document's record that say how much of it each person has seen.
+	Visits
 	// ChargeDetails are a charge's time, matter and counts, in its op and in the sums of the ledger.
 	ChargeDetails
 	// Matters are the settings in the policy list, and the shares that let someone suggest.
@@ -50,6 +54,8 @@ var features = map[Feature]struct {
 	Base:         {"this", BaseFormat},
 	Extensions:   {"a new field of a stored record", 13},
 	ChosenPlaces: {"a place that outlasts a concurrent move", 13},
+	Events:       {"following events, or mentioning somebody,", 13},
+	Visits:       {"keeping what you have seen", 13},
 
 	ChargeDetails:   {"saying whom a model call is for", 13},
 	Matters:         {"a matter, a refiling or a share that lets someone suggest", 13},

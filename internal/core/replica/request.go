@@ -26,6 +26,9 @@ type (
 	Staleness   = service.Staleness
 	List        = service.List
 	Summaries   = service.Summaries
+	Changes     = service.Changes
+	Announce    = service.Announce
+	Seen        = service.Seen
 	Ledger      = service.Ledger
 	Totals      = service.Totals
 	Holds       = service.Holds

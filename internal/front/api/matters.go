@@ -254,6 +254,9 @@ func (s *server) refile(c *call) error {
 	}
 	c.detail = "into " + request.Matter
 	outcome, err := c.changePolicySetting(access.Setting{Key: access.Key{Kind: access.OfFiling, Name: c.doc}, FiledIn: request.Matter})
+	if err == nil {
+		err = c.announceRefiling()
+	}
 	if err != nil {
 		return err
 	}

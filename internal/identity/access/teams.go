@@ -14,6 +14,30 @@ func (t *Table) RoleOn(matter, name string, groups []string) auth.Role {
 	return levelRoles[teamLevel(t.settings.valuesOf(matter), name, groups)]
 }
 
+// Seat stands for a name or a group on any team, within this process.
+type Seat = seat
+
+// SeatsOf gives those by which RoleOn could give somebody a role.
+func SeatsOf(name string, groups []string) []Seat {
+	seats := []Seat{seatOf(subject{name, false})}
+	for _, group := range groups {
+		seats = append(seats, seatOf(subject{group, true}))
+	}
+	return seats
+}
+
+// SeatsOn has one of the SeatsOf of everybody on a matter's team.
+func (t *Table) SeatsOn(matter string) (seats []Seat) {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	for _, value := range t.settings.valuesOf(matter) {
+		for i := range value.Is.teamSize() {
+			seats = append(seats, value.Is.seat(i)&^levelBits)
+		}
+	}
+	return seats
+}
+
 // teamLevel is the least that any of the changes gives.
 func teamLevel(values latest.Values[terms], name string, groups []string) level {
 	if values.OnlyNarrow() {
