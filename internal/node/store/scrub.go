@@ -61,8 +61,6 @@ func (s *Store) Scrubbing() time.Duration {
 	return 0
 }
 
-type keyRange struct{ from, to string }
-
 // scrub carries out the requests that have been committed. The files of large values are left to sweep.
 func (s *Store) scrub(ctx context.Context) (err error) {
 	defer s.health.catch(&err)
@@ -94,7 +92,7 @@ func (s *Store) scrub(ctx context.Context) (err error) {
 	if err := s.emptyOldLogs(ctx); err != nil {
 		return err
 	}
-	for r := range ranges {
+	for _, r := range ranges {
 		if err := s.db.Compact(ctx, []byte(r.from), []byte(r.to), false); err != nil {
 			return err
 		}
@@ -105,9 +103,9 @@ func (s *Store) scrub(ctx context.Context) (err error) {
 // overlap writes something that spans each range and changes nothing: the deletion of its range keys, which the store
 // never sets. Pebble rewrites a table of the last level only to merge another into it, and a compaction that ran while
 // a View was open may have left a value there together with its deletion.
-func (s *Store) overlap(ranges map[keyRange]bool) error {
+func (s *Store) overlap(ranges []keyRange) error {
 	b := s.db.NewBatch()
-	for r := range ranges {
+	for _, r := range ranges {
 		if err := b.RangeKeyDelete([]byte(r.from), []byte(r.to), nil); err != nil {
 			return err
 		}
@@ -115,19 +113,22 @@ func (s *Store) overlap(ranges map[keyRange]bool) error {
 	return s.chain.commit(s.db, b)
 }
 
-// scrubRequests adds the removal of each request to done.
-func (s *Store) scrubRequests(done *pebble.Batch) (map[keyRange]bool, error) {
+// scrubRequests gives ranges that cover the requests, and adds the removal of each request to done.
+func (s *Store) scrubRequests(done *pebble.Batch) ([]keyRange, error) {
 	it, err := s.db.NewIter(&pebble.IterOptions{LowerBound: []byte{scrubSpace}, UpperBound: []byte{scrubSpace + 1}})
 	if err != nil {
 		return nil, err
 	}
-	ranges := map[keyRange]bool{}
+	var ranges []keyRange
 	for it.First(); it.Valid(); it.Next() {
 		r := wire.NewReader(it.Value())
-		ranges[keyRange{r.Text(), r.Text()}] = true
+		ranges = append(ranges, keyRange{r.Text(), r.Text()})
 		done.Delete(it.Key(), nil)
 	}
-	return ranges, it.Close()
+	if err := it.Close(); err != nil {
+		return nil, err
+	}
+	return joinRanges(ranges, s.bytesIn)
 }
 
 // emptyOldLogs has all that is in the WAL flushed, and empties the files that Pebble keeps in order to write over them.
