@@ -237,7 +237,7 @@ var mutants = []mutant{
 	one("skip-missing-payload", "core/replica/follow.go", "r.transfer.Payloads.Require(id, site)", "r.transfer.Payloads.Require(id, site) || true"),
 
 	// Copies between sites. Their own packages notice these.
-	one("copy-is-not-paced", "node/peer/bulk_conns.go", "l.queue.chunks[0].isCopy() && !l.isLocal()", "false"),
+	one("copy-is-not-paced", "node/peer/bulk_conns.go", "if l.isPaced(&l.queue.chunks[0]) {", "if l.pacing.pacesAll() {"),
 	one("copy-in-any-order", "node/peer/chunk.go", "case a.Need != b.Need:", "case false:"),
 	one("copy-is-queued-twice", "node/peer/bulk.go", " || about.Answers != 0 && m.isAnswering(k)", ""),
 	one("copy-is-relayed-at-once", "node/peer/bulk.go", "k.isCopy() && now-l.policy.DirectAt() < l.patience()", "false"),
@@ -374,7 +374,8 @@ var mutants = []mutant{
 
 	one("history-lists-copies", "core/history/query.go", " || h.repeats(s.Within)", ""),
 	one("history-keeps-its-first-order", "core/history/rewind.go", "b.latestMS >= e.UnixMS && ", "false && "),
-	one("history-reads-the-newest-words", "core/document/facts.go", "t.Slice(e.Base, p.At,", "t.Slice(t.Version(), p.At,"),
+	one("history-reads-the-newest-words", "core/document/facts.go", "t.Deleted(e.Base,", "t.Deleted(t.Version(),"),
+	one("inquiry-reads-the-newest-words", "core/text/inquiry.go", "d.Deleted(q.Base,", "d.Deleted(d.Version(),"),
 	one("history-before-it-is-indexed", "core/service/history.go", "s.history.Has(d, *c.atLeast)\n", "s.history.Has(d, mesh.Vector{})\nc.atLeast = new(mesh.Vector{})\n"),
 	one("history-expires-logged-payloads", "core/document/expire.go", "return c.Logged[", "return false && c.Logged["),
 	one("bug-history-expires-while-cut-off", "core/service/service.go", "s.earliestWall.Add(-staleness)", "s.earliestWall.Add(0*staleness)"),
