@@ -322,3 +322,26 @@ func TestAFloodIsShedBeforeItsQueueStopsTheNode(t *testing.T) {
 		time.Sleep(time.Minute)
 	})
 }
+
+// A node that has just started, or has just been given a busy shard, has yet to learn its usual rate.
+func TestAStallSoonAfterALoadBeginsIsNoFlood(t *testing.T) {
+	const rate = 24_000
+	for _, afterMS := range []time.Duration{0, 100, 400, 700} {
+		synctest.Test(t, func(t *testing.T) {
+			m := newModel(1, 3*rate)
+			crowd := m.crowd(30, writer{Writer: named, documents: 300, rate: rate / 10, batch: 9})
+			m.run(afterMS * time.Millisecond)
+			for _, capacity := range []float64{0, 3 * rate} {
+				for _, s := range m.sites {
+					s.capacity = capacity
+				}
+				m.run(1600 * time.Millisecond)
+			}
+			m.finish()
+			if got := sum(crowd); got.acknowledged != got.sent {
+				t.Errorf("with a stall after %d ms: %+v", afterMS, got)
+			}
+			time.Sleep(time.Minute)
+		})
+	}
+}

@@ -38,6 +38,8 @@ type gate struct {
 	heavy     float32 // the median weight in the queue as this interval began, or zero if the gate is not shedding
 	// offered has the edits that came in this interval and those before, whichever gate they are at.
 	offered [prompt / interval]int
+	// passed has those that were acknowledged, in as many of the last intervals that had any. The smoothed rate takes seconds to follow a rise.
+	passed [prompt / interval]int
 
 	// A document's gate has these too.
 	tickets int // that refer to it
@@ -80,6 +82,10 @@ func (g *gate) isShedding(now time.Time) bool { return now.Before(g.shedUntil) }
 
 // tick ends an interval, and appends those that have lost their places in the queue.
 func (g *gate) tick(now time.Time, elapsed time.Duration, weights *weights, refused []refusal) []refusal {
+	if g.latest.acknowledged > 0 {
+		copy(g.passed[1:], g.passed[:])
+		g.passed[0] = g.latest.acknowledged
+	}
 	if g.isOverloaded(now) || g.isFlooded(now) {
 		g.shedUntil = now.Add(shedFor)
 	}
@@ -130,16 +136,21 @@ func (g *gate) isOverloaded(now time.Time) bool {
 // isFlooded tells an overload by the queue's length, before any edit is late. The edits that a flood would queue meanwhile
 // can by themselves stop all work, and it would then pass for a stall.
 func (g *gate) isFlooded(now time.Time) bool {
-	isTooLong := len(g.queue) > max(floodQueue, int(g.ownRate*Patience.Seconds()))
-	return isTooLong && g.isOfferedMoreThan(floodTimes*g.ownRate) && g.hasQueuedFor(prompt, now)
+	longest := max(floodQueue, int(g.ownRate*Patience.Seconds()))
+	if slices.Contains(g.passed[:], 0) {
+		longest = g.widest // It cannot yet know what is usual.
+	}
+	return len(g.queue) > longest && g.isOfferedMoreThan(floodTimes*max(g.ownRate, rateOf(g.passed))) && g.hasQueuedFor(prompt, now)
 }
 
-func (g *gate) isOfferedMoreThan(rate float64) bool {
-	offered := 0
-	for _, edits := range g.offered {
-		offered += edits
+func (g *gate) isOfferedMoreThan(rate float64) bool { return rateOf(g.offered) > rate }
+
+func rateOf(counts [prompt / interval]int) float64 {
+	all := 0
+	for _, edits := range counts {
+		all += edits
 	}
-	return float64(offered) > rate*prompt.Seconds()
+	return float64(all) / prompt.Seconds()
 }
 
 func (g *gate) hasQueuedFor(wait time.Duration, now time.Time) bool {
