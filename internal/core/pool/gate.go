@@ -79,7 +79,7 @@ func (g *Gate) Heard(asked, now mesh.Instant, site mesh.Site, wall time.Time) {
 	g.changes.Add(1)
 }
 
-// Changes counts the times that the gate has been told something new.
+// Changes counts the times that the gate has been told something new, or has opened a day.
 func (g *Gate) Changes() uint64 { return g.changes.Load() }
 
 func (g *Gate) note(site mesh.Site, r reading) {
@@ -118,7 +118,10 @@ func (g *Gate) Today(now mesh.Instant, wall time.Time) Day {
 		g.day = g.day.On(agreed)
 	case 0 < agreed && agreed < g.day.Date() && g.mayRewind(now):
 		g.day = dayOf(g.day.Rewinds()+1, agreed)
+	default:
+		return g.day
 	}
+	g.changes.Add(1)
 	return g.day
 }
 

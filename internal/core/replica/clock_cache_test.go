@@ -45,3 +45,16 @@ func TestACachedClockIsTheGates(t *testing.T) {
 		}
 	}
 }
+
+// Two workers may read the gate on either side of midnight, and the earlier reading be cached last.
+func TestACachedDayNeverFalls(t *testing.T) {
+	const period, moment = time.Hour, 300 * time.Microsecond
+	gate, midnight, now := pool.NewGate(0, period), time.Unix(1_800_000_000, 0), mesh.Instant(time.Hour)
+	gate.Heard(now, now, 1, midnight.Add(-moment))
+	var cache ClockCache
+	before := cache.Read(gate, now, midnight.Add(-moment))
+	opened := ReadClock(gate, now.Add(2*moment), midnight.Add(moment)).Today
+	if got := cache.Read(gate, now.Add(3*moment), midnight.Add(2*moment)).Today; opened <= before.Today || got != opened {
+		t.Errorf("the days are %v, %v and %v", before.Today, opened, got)
+	}
+}
