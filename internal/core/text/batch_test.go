@@ -228,3 +228,29 @@ func TestAnEditIsNoRivalOfTheSecondCopyOfADeletionThatItHadSeen(t *testing.T) {
 		t.Errorf("the change is %+v, and the conflicts are %+v", changes[1], listed)
 	}
 }
+
+// A rejected edit stands in as one on the newest version. That must not pass for what its site had seen, which spares a patch the news of its rivals.
+func TestARejectedEditHidesNoConflictOfItsSite(t *testing.T) {
+	edit := func(site mesh.Site, author string, base, seen mesh.Vector, p Patch) *Edit {
+		return &Edit{Site: site, Base: base, Seen: seen, Key: uint64(author[0]), Author: Author{Name: author}, Patches: []Patch{p}}
+	}
+	draft := edit(0, "us", mesh.Vector{}, mesh.Vector{}, Patch{Insert: "0123456789"})
+	ann := edit(1, "ann", firstVersion, firstVersion, Patch{At: 2, Insert: "A"})
+	bob := edit(1, "bob", mesh.Vector{1, 1}, firstVersion, Patch{At: 8, Insert: "B"})
+	rejected := edit(1, "rex", firstVersion, firstVersion, Patch{At: 99, Insert: "R"})
+	eve := edit(1, "eve", firstVersion, firstVersion, Patch{At: 1, Delete: 8})
+	cat := edit(0, "cat", firstVersion, firstVersion, Patch{At: 2, Insert: "C"})
+	fay := edit(2, "fay", mesh.Vector{2, 2}, mesh.Vector{2, 2}, Patch{Insert: "F"})
+	dan := edit(0, "dan", firstVersion, mesh.Vector{2, 2, 1}, Patch{At: 2, Insert: "D"})
+	listedAfter := func(edits ...*Edit) []Conflict {
+		d := New()
+		for _, e := range edits {
+			d.Apply(e)
+		}
+		return slices.Collect(d.Freeze().Conflicts(mesh.Vector{1, 4}, 0))
+	}
+	got, want := listedAfter(draft, ann, bob, cat, fay, rejected, dan, eve), listedAfter(draft, ann, bob, rejected, eve)
+	if len(want) != 1 || len(want[0].Rivals) != 3 || !reflect.DeepEqual(got, want) {
+		t.Errorf("one site lists %+v, and another %+v", got, want)
+	}
+}

@@ -13,6 +13,9 @@ type placing struct {
 
 // placeFootprints has each of an edit's patches, which have been merged, find its rivals and leave its footprints.
 func (m *merge) placeFootprints() {
+	if len(m.edit.Patches) == 0 {
+		return // It may stand in for a rejected edit, and its versions then say nothing of what its site had seen: see seenBy.
+	}
 	x, t := &m.Doc.placing, &m.patches
 	s := m.newSearch()
 	walk := m.newCharWalk()
