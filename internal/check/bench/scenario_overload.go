@@ -124,9 +124,9 @@ type lightWriter struct {
 }
 
 func (r *run) newLightWriter(s *site) *lightWriter {
-	apart := new(site) // for its allowance
+	first, apart := s.senders[0], &site{lookout: s.lookout} // for its allowance
 	apart.allowance.Store(100)
-	return &lightWriter{writer: r.hire(s, "light"), sender: &sender{endpoint: s.senders[0].endpoint, run: r, site: apart}}
+	return &lightWriter{writer: r.hire(s, "light"), sender: &sender{endpoint: first.endpoint, url: first.url, run: r, site: apart}}
 }
 
 // issueLight makes the light writer's next edit, if that is due.
