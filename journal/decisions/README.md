@@ -160,6 +160,7 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 
 ## Speed
 
+- [Quicker redlines](quicker-redlines.md): the same search and the same changes, in two thirds of the time.
 - [A load that can be believed](bench-load.md): open loop, with a record of every edit.
 - [Work that grew with the documents](grows-with-changes.md): checkpoints, erasures and the sweep now grow with the changes.
 - [Placing shards by their work](placing-by-work.md): why the first node filled first, a band of a tenth, and a handicap for slow machines.

@@ -36,8 +36,8 @@ A step asked the pool's gate for the time through seven locked calls. That was 1
 
 ## Figures
 
-**Firm has not yet been timed on a quiet machine,** so 25,000 edits/s within 25 ms and a ceiling of 50,000 are not shown, and the waits of 1 ms and half of that are reasoned.
-Our one try, at `--scale 0.25`, gave no figure: all six runs, one of them with a single worker, passed the 70 s that we had allowed for making the documents, the load and the check. That a busy shard does not slow its neighbours is shown only on virtual time.
+**On a quiet machine Firm misses both targets:** at 25,000 edits/s its p99 is 55 to 235 ms, and 50,000 are not carried. Two workers were too few, and a wait of 4 ms was not shown to be better than 1. See [the runs](../measurements/firms-tail-on-one-machine.md).
+That a busy shard does not slow its neighbours is shown only on virtual time.
 
 **With no core to spare.** Three nodes and Firm's load (`--scale 0.02 --rate 7000`) shared six cores of a crowded machine, in turn. These runs are noisy, and would hide a small harm.
 

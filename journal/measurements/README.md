@@ -9,6 +9,7 @@ Each is a record of one build. The fixes that it led to stand, but its figures a
 ## Disks, links and nodes
 
 - [The tail on separate machines, and Firm](tail-and-firm.md): Peak against a bare relay, Firm after the rebuild, what limits one document, and what would break first at 100 and 1,000 nodes.
+- [Firm's tail on one machine, and Day](firms-tail-on-one-machine.md): 25,000 edits/s with several workers, five settings that did not help, and the time of each of Day's requests.
 
 ## Speed
 
