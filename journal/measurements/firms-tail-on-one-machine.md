@@ -43,6 +43,8 @@ Both trials made a process touch gigabytes that the virtual machine had never us
 
 `heap.percent` gives a busy node 512 MB even when its rate has earned it more, which looks like a slip: above about 6,500 entries a second the room stops growing. We left it, since the larger room was not shown to be better. Try it again on separate machines, in runs of minutes.
 
+In profiles of twelve machines at 50,000 edits/s, the history's index took 35 CPU-seconds of 504, against 16 of 391 for c50ab937. Of those, 15 restore [cold versions](../decisions/shelved-versions.md), which took it 2 at most before. Assists of the collector took 21. Neither has been changed.
+
 ## Day
 
 `bench day --duration 20s --longest-wait 10s --period 15s`, once before the quicker redlines and once after, on two such machines.
