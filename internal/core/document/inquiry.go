@@ -14,6 +14,7 @@ type Inquiry struct {
 	NewestLength int
 
 	doc                  *Document
+	answeredAt           mesh.Vector // the text's version
 	hasEnded, isAnswered bool
 	isDeclined           bool // the text must be looked at
 }
@@ -22,20 +23,21 @@ type Inquiry struct {
 func (q *Inquiry) IsOpen() bool { return q != nil && !q.hasEnded }
 
 // Answers reports whether it has ended with an answer about a document. The text was then plain, and had no pins.
+// Formatting that has come since voids the answer, since words that the edit writes again are to keep it.
 func (q *Inquiry) Answers(d *Document) bool {
-	return q != nil && q.hasEnded && q.isAnswered && q.doc == d
+	return q != nil && q.hasEnded && q.isAnswered && q.doc == d && q.answeredAt.Includes(d.races.formatted)
 }
 
 // isBare is true of a text against which no edit needs more than an Inquiry.
 func isBare(t *text.Doc) bool { return !t.MayHaveValues() && !t.MayHavePins(text.AllPinKinds) }
 
-// Inquire is for an edit on a base that has been applied, and is given its last inquiry, if it has had one.
+// Inquire is for an edit on a base that has been applied, and is given its last inquiry, if it has had one that does not answer.
 // It returns an open one, or else nil, which means that the edit must use TextForBase.
 func (s *Set) Inquire(d *Document, base mesh.Vector, patches []text.Patch, last *Inquiry) *Inquiry {
 	switch isKnown := last != nil && last.doc == d; {
 	case isKnown && last.IsOpen():
 		return last
-	case isKnown && last.isDeclined:
+	case isKnown && (last.isDeclined || last.isAnswered):
 		return nil
 	}
 	isLent := d.loan != nil && d.loan.isBrisk && d.loan.isBare
@@ -76,7 +78,7 @@ func answerAll(t *text.Doc, inquiries []*Inquiry) {
 	}
 	t.AnswerAll(asked)
 	for _, q := range inquiries {
-		q.isAnswered, q.NewestLength = !q.isDeclined, t.Len(t.Version())
+		q.isAnswered, q.answeredAt, q.NewestLength = !q.isDeclined, t.Version(), t.Len(t.Version())
 	}
 }
 
