@@ -7,6 +7,8 @@ const (
 	MostCopies = 2
 	// queuedFrom is how late the quickest answer of a round trip must be to show a queue. A loss makes only some answers late, and a queue all.
 	queuedFrom = 20 * time.Millisecond
+	// mostDetour is how much longer the route may be thought to have become. A line whose queue is always full looks the same.
+	mostDetour = 40 * time.Millisecond
 	// copiesStep is added in each round trip with no queue.
 	copiesStep = 0.05
 	// leastFor is how long a round trip is remembered, as by Linux, since the route may have grown longer.
@@ -30,6 +32,7 @@ type Redundancy struct {
 	withheld float64 // of MostCopies
 	credit   float64
 	least    Least
+	detour   time.Duration // the delay that stayed when no copies were sent
 
 	judgeAt  time.Duration // of what has been sent since from
 	from     time.Duration
@@ -62,7 +65,11 @@ func (r *Redundancy) Answered(sentAt, now time.Duration) {
 	if r.quickest = min(r.quickest, now-sentAt); now < r.judgeAt {
 		return
 	}
-	if r.least.Excess(r.quickest, r.quickest, now) > queuedFrom {
+	excess := r.least.Excess(r.quickest, r.quickest, now)
+	if r.withheld == MostCopies || excess < r.detour {
+		r.detour = min(excess, mostDetour)
+	}
+	if excess-r.detour > queuedFrom {
 		r.withheld, r.from = min((r.withheld+MostCopies)/2+copiesStep, MostCopies), now
 	} else {
 		r.withheld = max(r.withheld-copiesStep, 0)

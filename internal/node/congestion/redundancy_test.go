@@ -68,3 +68,16 @@ func TestCopiesComeBackWhenALineWidens(t *testing.T) {
 		t.Errorf("%.2f copies", copies)
 	}
 }
+
+// A route that begins to lose packets has often just been changed.
+func TestALongerRouteIsNoQueue(t *testing.T) {
+	const before, after = 80 * ms, 115 * ms
+	var r Redundancy
+	r.Measured(before, ms)
+	for now := time.Second; now < 10*time.Second; now += 5 * ms {
+		r.Answered(now-after, now)
+	}
+	if r.Sending(); !r.TakeCopy() || !r.TakeCopy() {
+		t.Errorf("copies are still withheld: %+v", r)
+	}
+}
