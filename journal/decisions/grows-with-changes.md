@@ -17,7 +17,7 @@ A study of 1.6 million documents found four costs that grew with the store, and 
 ## What was chosen
 
 **The scrub** takes only the document's own keys in the large tables, and every other table whole. So a table that somebody adds and forgets to list costs time, and leaks nothing.
-Pebble compacts whole files, so many small ranges cost no more than the files that they touch.
+We thought that many small ranges would cost no more than the files that they touch. [Beside writes they cost far more](../measurements/check-of-the-crew-and-the-store.md), so the store joins them.
 
 **The sweep** passes over a document that has only the edit that filled it, and perhaps a title. It has no deleted text, so its window need not close. The price is that this edit's ID and its line of history never expire.
 

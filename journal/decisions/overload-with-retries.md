@@ -16,7 +16,7 @@ The second step of that is reasoned from the code, and the model shows the same 
 ## What was chosen
 
 - **A starved node holds its refusals for up to a second,** which is what their `Retry-After` says. A client that retries at once then costs no more than one that obeys. A hundred a second for each core still go at once, and a node with cores to spare is as before.
-- **A gate also tells overload by arithmetic** (`gate.isFlooded`): three times its recent rate is offered, and the queue is longer than it answers in 2.5 s. That holds in a stall too. An ordinary stall is offered only the usual rate, and still costs only a wait.
+- **A gate also tells overload by arithmetic** (`gate.isFlooded`): three times its recent rate is offered, and the queue is longer than it answers in 2.5 s. That holds in a stall too. An ordinary stall is offered only the usual rate, and still costs only a wait, [now also in a load's first second](../measurements/check-of-the-crew-and-the-store.md).
 
 ## Figures
 

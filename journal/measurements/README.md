@@ -62,3 +62,4 @@ Each is a record of one build. The fixes that it led to stand, but its figures a
 - [Raced formatting](check-of-looks.md): checks that collapsed under load, and reverts.
 - [Peak after the fixes](peak-after-the-gate.md): real legal prose, every answer checked, and no cost that shows.
 - [Input methods and raced cuts](check-of-input-methods.md): composed words that a click lost, and corrections that moved the cursor.
+- [The crew, the store and the links](check-of-the-crew-and-the-store.md): a scrub of many documents that would have taken an hour, and a stall that passed for a flood.
