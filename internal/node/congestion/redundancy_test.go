@@ -77,7 +77,10 @@ func TestALongerRouteIsNoQueue(t *testing.T) {
 	for now := time.Second; now < 10*time.Second; now += 5 * ms {
 		r.Answered(now-after, now)
 	}
-	if r.Sending(); !r.TakeCopy() || !r.TakeCopy() {
-		t.Errorf("copies are still withheld: %+v", r)
+	r.Sending()
+	for i := range MostCopies {
+		if !r.TakeCopy() {
+			t.Errorf("copy %d is still withheld: %+v", i, r)
+		}
 	}
 }
