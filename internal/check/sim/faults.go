@@ -45,9 +45,14 @@ func (w *World) refill(s *site) {
 	w.revive(s.id)
 }
 
+// mayHaveErasedAhead does not take a replica's word that it may be refilled, since that destroys whatever only its disk has.
+func (p *process) mayHaveErasedAhead() bool {
+	return len(p.w.matters) > 0 && slices.ContainsFunc(p.hosted, func(h *hosted) bool { return h.status.State.HeardErased })
+}
+
 // restartIfFenced is the operator of the random runs, in which nothing else may stop a replica, unless it asks to be refilled.
 func (w *World) restartIfFenced(p *process, err error) {
-	if errors.Is(err, replica.ErrErasedAhead) {
+	if errors.Is(err, replica.ErrErasedAhead) && p.mayHaveErasedAhead() {
 		if p.site.process == p {
 			w.after(time.Second, func() { w.refill(p.site) })
 		}
