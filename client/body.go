@@ -10,15 +10,17 @@ import (
 	"quillmesh.dev/quillmesh/client/lookout"
 )
 
-// A body is an answer that may take as long as it likes, but is given up when the node falls silent:
-// at once if another node is quicker to say that it is ready, and in any case after the client's patience.
+// A body is an answer that may take as long as it likes, but is given up when the node is silent for the client's patience.
+// Before it begins, and between a watch's events, it is given up as soon as another node is quicker to say that it is ready.
+// Not so midway: the question would queue behind it on a slow line, and what has come would be thrown away.
 type body struct {
 	ctx      context.Context
 	cancel   context.CancelCauseFunc
 	client   *Client
 	node     string
-	overdue  time.Duration // between two parts of the answer
-	patience time.Duration // likewise, before it is given up whatever other nodes say
+	patience time.Duration // between two parts of the answer
+	isWatch  bool
+	isAtRest bool // a watch's last part ended an event
 	stream   io.ReadCloser
 	stale    bool // as the answer's header says
 	etag     ETag
@@ -32,12 +34,12 @@ type body struct {
 
 // newBody starts the wait for an answer, which cannot begin while the request is still being sent.
 func (c *Client) newBody(ctx context.Context, node string, sending time.Duration) *body {
-	b := &body{client: c, node: node, overdue: lookout.Overdue, patience: c.patience}
+	b := &body{client: c, node: node, patience: c.patience}
 	b.ctx, b.cancel = context.WithCancelCause(ctx)
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.deadline = time.AfterFunc(sending+c.patience, func() { b.cancel(fmt.Errorf("no answer for %v", c.patience)) })
-	b.doubt = time.AfterFunc(b.overdue, b.judge)
+	b.doubt = time.AfterFunc(lookout.Overdue, b.judge)
 	b.wait = 1
 	return b
 }
@@ -71,7 +73,9 @@ func (b *body) beginWait() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.wait++
-	b.doubt.Reset(b.overdue)
+	if b.isAtRest {
+		b.doubt.Reset(lookout.OverdueInWatch)
+	}
 	b.deadline.Reset(b.patience)
 }
 
@@ -86,7 +90,9 @@ func (b *body) endWait() {
 func (b *body) Read(p []byte) (int, error) {
 	b.beginWait()
 	defer b.endWait() // Our caller's own pauses are not the node's silence.
-	return b.stream.Read(p)
+	n, err := b.stream.Read(p)
+	b.isAtRest = b.isWatch && n > 0 && p[n-1] == '\n'
+	return n, err
 }
 
 func (b *body) Close() error {

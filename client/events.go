@@ -104,7 +104,7 @@ func (f *follower) followAt(ctx context.Context, node string) error {
 		return err
 	}
 	defer stream.Close()
-	stream.overdue, stream.patience = eventSilence, max(stream.patience, eventSilence)
+	stream.patience = max(stream.patience, eventSilence)
 	for lines, stale := bufio.NewReader(stream), 0; stale < 2 || len(f.client.nodes) == 1; {
 		sent, err := readServerEvent(lines)
 		var data struct {

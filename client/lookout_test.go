@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -157,4 +158,61 @@ func TestAQuietWatchAsksNothingUntilItsNodeFreezes(t *testing.T) {
 			t.Errorf("it was silent for %v, watched at nodes %v, and asked %v", longest, nodes.asked, nodes.questions)
 		}
 	})
+}
+
+// trickling is nodes that all send the same answer in parts, a second apart. Only the first is not ready.
+type trickling struct {
+	parts []string
+	asked atomic.Int32
+}
+
+func (n *trickling) RoundTrip(r *http.Request) (*http.Response, error) {
+	answer := &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}
+	if r.URL.Path == "/readyz" {
+		if r.URL.Host == "0" {
+			answer.StatusCode = http.StatusServiceUnavailable
+		}
+		return answer, nil
+	}
+	n.asked.Add(1)
+	body, out := io.Pipe()
+	context.AfterFunc(r.Context(), func() { out.CloseWithError(context.Cause(r.Context())) })
+	go func() {
+		for _, part := range n.parts {
+			time.Sleep(time.Second)
+			io.WriteString(out, part)
+		}
+		out.Close()
+	}()
+	answer.Body = body
+	return answer, nil
+}
+
+// On a slow line the question queues behind the answer itself. And a node's disk may well be slow while it gives a backup.
+func TestAnAnswerThatHasBegunIsNotGivenUpForAnotherNode(t *testing.T) {
+	for name, c := range map[string]struct {
+		parts []string
+		ask   func(context.Context, *Client) error
+	}{
+		"a download": {[]string{"one\n", "two\n"}, func(ctx context.Context, c *Client) error {
+			return c.download(ctx, request{path: "/file"}, copyFile(io.Discard))
+		}},
+		"an event": {[]string{"event: status\ndata: {", "\"version\":\"v\"}\n\n"}, func(ctx context.Context, c *Client) (err error) {
+			for _, err = range c.Watch(ctx, "lease", "v") {
+				break
+			}
+			return err
+		}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			nodes := &trickling{parts: c.parts}
+			client, err := New(Config{URLs: []string{"http://0", "http://1"}, HTTP: &http.Client{Transport: nodes}})
+			if err == nil {
+				err = c.ask(t.Context(), client)
+			}
+			if time.Sleep(time.Minute); err != nil || nodes.asked.Load() != 1 {
+				t.Errorf("%s was asked for %d times, and gave %v", name, nodes.asked.Load(), err)
+			}
+		})
+	}
 }

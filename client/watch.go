@@ -12,8 +12,6 @@ import (
 	"unicode/utf8"
 
 	"github.com/segmentio/encoding/json" // A busy document sends more than the standard decoder can read.
-
-	"quillmesh.dev/quillmesh/client/lookout"
 )
 
 // The kinds of event.
@@ -137,7 +135,7 @@ func (w *watch) follow(ctx context.Context, node string) error {
 		return err
 	}
 	defer stream.Close()
-	stream.overdue = lookout.OverdueInWatch
+	stream.isWatch = true
 	for lines, stale := bufio.NewReader(stream), 0; stale < 3 || len(w.client.nodes) == 1; {
 		event, err := readEvent(lines)
 		if err != nil {

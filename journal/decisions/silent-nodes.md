@@ -57,4 +57,6 @@ For a watcher of a quiet document it is 0.7 s and two round trips.
 - The load shares one verdict among all of a node's simulated clients. Real clients each find out for themselves, so more edits take 0.4 s longer, but none takes more.
 - A node that is cut off goes on sending statuses. A watcher that makes no other request leaves it only after three stale ones, in about 2.5 s. It is told that it is stale after 1 s.
 - A request of over 16 KB shields its node for the time that it may need to arrive, since under HTTP/2 the question would queue behind it. Our first version shielded it for that long even after the answer: 16 s for a megabyte.
+- An answer that has begun is not judged, except between a watch's events. At first it was, and an independent check found that a pause of 0.25 s then broke off a backup, if its node was not prompt just then, as a busy disk makes it.
+  On a slow line the question also queues behind the answer, at one node after another. So a node that freezes midway costs the old 6 s.
 - Python cannot break off a read, so with several nodes each request is read on a thread of its own.

@@ -3,9 +3,20 @@ import { test, type TestContext } from "node:test";
 import { setImmediate } from "node:timers/promises";
 import { Client } from "../src/client";
 
-/** The milliseconds that a node takes to say that it is ready, and to answer anything else. */
-type Pace = { ready: number; work: number; isCutOff?: boolean };
+/** The milliseconds that a node takes to say that it is ready, to begin any other answer, and to end that. */
+type Pace = { ready: number; work: number; isCutOff?: boolean; restAfter?: number };
 const frozen: Pace = { ready: 1e9, work: 1e9 };
+
+function inTwoParts(pauseMs: number) {
+  return new ReadableStream({
+    async start(stream) {
+      stream.enqueue(new TextEncoder().encode("{"));
+      await new Promise((resolve) => setTimeout(resolve, pauseMs));
+      stream.enqueue(new TextEncoder().encode("}"));
+      stream.close();
+    },
+  });
+}
 
 /** Gives nodes of those paces on a virtual clock. A watch sends one status, and no more. */
 function paced(t: TestContext, paces: Pace[]) {
@@ -20,6 +31,8 @@ function paced(t: TestContext, paces: Pace[]) {
     await new Promise((resolve) => setTimeout(resolve, isQuestion ? paces[node].ready : paces[node].work));
     const status = new TextEncoder().encode('event: status\ndata: {"version":"v"}\n\n');
     if (url.pathname.endsWith("/watch")) return new Response(new ReadableStream({ start: (stream) => stream.enqueue(status) }));
+    const { restAfter } = paces[node];
+    if (!isQuestion && restAfter) return new Response(inTwoParts(restAfter));
     return new Response("{}", { status: isQuestion && paces[node].isCutOff ? 503 : 200 });
   });
   const timeOf = async (work: Promise<unknown>) => {
@@ -55,6 +68,12 @@ test("a slow cluster gets no edit twice", async (t) => {
     [900, 800, 800].map((ready) => ({ ready, work: 4000 })),
   );
   await timeOf(client.edit("d", edit));
+  assert.deepEqual(asked, [0]);
+});
+
+test("an answer that has begun is not given up for another node", async (t) => {
+  const { client, asked, timeOf } = paced(t, [{ ready: 0, work: 0, isCutOff: true, restAfter: 2000 }, sound]);
+  await timeOf(client.call("/v1/pool", {}));
   assert.deepEqual(asked, [0]);
 });
 

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 from threading import Event
+from time import sleep
 
 import httpx
 import pytest
@@ -69,3 +70,21 @@ def test_a_watch_leaves_a_frozen_node(thaw: Event) -> None:
 
     events = Client("http://near, http://far", transport=httpx.MockTransport(answer)).watch("lease", since="v")
     assert [next(events).version, next(events).version] == ["near", "far"]
+
+
+def test_an_answer_that_has_begun_is_not_given_up_for_another_node() -> None:
+    watches = []
+
+    def trickle() -> Iterator[bytes]:
+        yield (STATUS % b"v")[:20]
+        sleep(1)
+        yield (STATUS % b"v")[20:]
+
+    def answer(request: httpx.Request) -> httpx.Response:
+        if request.url.path == "/readyz":
+            return httpx.Response(503 if request.url.host == "near" else 200)
+        watches.append(request.url.host)
+        return httpx.Response(200, content=trickle(), headers={"Content-Type": "text/event-stream"})
+
+    events = Client("http://near, http://far", transport=httpx.MockTransport(answer)).watch("lease", since="v")
+    assert (next(events).version, watches) == ("v", ["near"])

@@ -475,7 +475,6 @@ export class Client {
         query: eventQuery({ ...options, after: cursor }),
         headers: { Accept: "text/event-stream" },
         patienceMs: 20_000,
-        overdueMs: 20_000,
       };
       let staleStatuses = 0;
       for await (const text of link.stream("/v1/events", call, signal)) {

@@ -11,7 +11,7 @@ export interface Call {
   body?: unknown;
   /** How long the node may stay silent. */
   patienceMs?: number;
-  /** From when a silence within the answer is a reason to look for a better node. */
+  /** From when a silence between two events is a reason to look for a better node. */
   overdueMs?: number;
   keepalive?: boolean;
   /** The `version` in the answer to this write is from before it. */
@@ -113,11 +113,16 @@ export class Link {
       const response = await this.unlessOvertaken(unlessAborted(this.request(path, call, body, ended), ended), overdueMs, body);
       const reader = response.body?.getReader();
       const decoder = new TextDecoder();
+      // No node is judged midway: the question would queue behind the answer on a slow line, and what has come would be thrown away.
+      let dueMs: number | undefined;
       while (reader) {
         allow(call.patienceMs ?? answerMs);
-        const { done, value } = await this.unlessOvertaken(unlessAborted(reader.read(), ended), call.overdueMs ?? overdueMs);
+        const part = unlessAborted(reader.read(), ended);
+        const { done, value } = await (dueMs ? this.unlessOvertaken(part, dueMs) : part);
         if (done) return;
-        yield decoder.decode(value, { stream: true });
+        const text = decoder.decode(value, { stream: true });
+        dueMs = text.endsWith("\n") ? call.overdueMs : undefined;
+        yield text;
       }
     } catch (error) {
       throw isFinal(error) ? error : (stop.signal.reason ?? error);

@@ -11,7 +11,7 @@ from typing import Any, TypeVar
 import httpx
 
 from .errors import Error, Refused, Unavailable
-from .lookout import OVERDUE_SECONDS, Lookout
+from .lookout import Lookout
 from .relay import Relay
 
 T = TypeVar("T")
@@ -90,7 +90,7 @@ class Nodes:
         path: str,
         query: dict[str, Any],
         body: dict[str, Any],
-        overdue_seconds: float = OVERDUE_SECONDS,
+        is_watch: bool = False,
         headers: dict[str, str] | None = None,
     ) -> Iterator[httpx.Response]:
         """Sends one request, without the fields that are None, and gives a successful answer unread."""
@@ -104,7 +104,7 @@ class Nodes:
             if len(self) == 1:
                 response = request.enter_context(sending)
             else:
-                relay = request.enter_context(closing(Relay(sending, overdue_seconds, lambda: self._doubt(node))))
+                relay = request.enter_context(closing(Relay(sending, is_watch, lambda: self._doubt(node))))
                 with self._lookout.sending(node, to_send):
                     response = relay.response()
             _successful(response)

@@ -7,19 +7,22 @@ from threading import Semaphore, Thread
 
 import httpx
 
-from .lookout import OVERDUE_SECONDS
+from .lookout import OVERDUE_IN_WATCH_SECONDS, OVERDUE_SECONDS
 
 
 class Relay(httpx.SyncByteStream):
-    """While a part of the answer is late it calls `doubt`, which gives an error if that is not worth waiting for."""
+    """While the answer, or a watch's next event, is late it calls `doubt`, which gives an error to end the wait.
+
+    Not so midway: the question would queue behind the answer on a slow line, and what has come would be thrown away.
+    """
 
     def __init__(
         self,
         sending: AbstractContextManager[httpx.Response],
-        overdue_seconds: float,
+        is_watch: bool,
         doubt: Callable[[], Exception | None],
     ) -> None:
-        self._overdue_seconds, self._doubt = overdue_seconds, doubt
+        self._is_watch, self._doubt = is_watch, doubt
         self._parts: SimpleQueue[httpx.Response | bytes | BaseException | None] = SimpleQueue()
         self._room = Semaphore(0)  # It reads one part ahead.
         self._is_closed = False
@@ -33,7 +36,9 @@ class Relay(httpx.SyncByteStream):
         return httpx.Response(head.status_code, headers=headers, stream=self, request=head.request)
 
     def __iter__(self) -> Iterator[bytes]:
-        while isinstance(part := self._next(self._overdue_seconds), bytes):
+        overdue_seconds = None
+        while isinstance(part := self._next(overdue_seconds), bytes):
+            overdue_seconds = OVERDUE_IN_WATCH_SECONDS if self._is_watch and part.endswith(b"\n") else None
             self._room.release()
             yield part
 
@@ -41,7 +46,7 @@ class Relay(httpx.SyncByteStream):
         self._is_closed = True
         self._room.release()
 
-    def _next(self, seconds: float) -> httpx.Response | bytes | None:
+    def _next(self, seconds: float | None) -> httpx.Response | bytes | None:
         while True:
             try:
                 part = self._parts.get(timeout=seconds)

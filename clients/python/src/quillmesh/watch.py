@@ -10,7 +10,6 @@ from httpx_sse import EventSource
 
 from .api import EditPatch
 from .errors import Refused
-from .lookout import OVERDUE_IN_WATCH_SECONDS
 from .nodes import Nodes
 
 STALE_STATUSES = 3  # After so many in a row, another node is tried.
@@ -83,7 +82,7 @@ class Watch:
             query = {"at": self.version, "from": self.span[0], "to": self.span[1]}
         try:
             with ExitStack() as connection:
-                stream = self.nodes.open("GET", node, f"{self.path}/watch", query, {}, OVERDUE_IN_WATCH_SECONDS)
+                stream = self.nodes.open("GET", node, f"{self.path}/watch", query, {}, is_watch=True)
                 events = _read(connection.enter_context(stream))
                 first = next(events)
                 return node, connection.pop_all(), chain([first], events)
