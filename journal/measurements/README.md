@@ -14,6 +14,7 @@ Each is a record of one build. The fixes that it led to stand, but its figures a
 ## Speed
 
 - [Where the time goes](where-the-time-goes.md): Firm at full size on twelve machines, phase by phase, beside the limit.
+- [All the speed work together, under faults](check-of-the-whole.md): a record of clients' requests, with each new path forced and counted.
 - [The baseline](baseline.md) and [the scenarios' first runs](bench-first-runs.md): where the figures started.
 - [Figures after the path was shortened](figures-after-one-trip.md): Peak, Day, Hot, overload and a return, beside 0.2.
   **Partly replaced:** the gap between pushes, which [the work on Peak](../decisions/speed-peak.md) took out.
