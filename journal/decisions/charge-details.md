@@ -27,6 +27,8 @@ The recorded counts are taken in format 12, and so do not show this.
 - **Widen every CSV file of spend.** Two of our own tests counted on where its lines end, so other programs do. Only one that is about matters or `for` has the new columns.
 - **Hold `Quillmesh-For` to the form of a sign-in name.** People write "Dana Whitfield". It may have 64 bytes, which is too few to be a clause that outlives an erasure.
 
-An edit that settles a reservation has the edit's time and matter, since its tokens are declared only then.
+An edit that settles a reservation has the time and the matter of the hold, which keeps them as a debt does. At first it had the edit's. A refiling between the two then moved the charge to another matter's bill, which the contract forbids.
+
+Spend by matter or by `for` needs format 13. A neighbour of release 0.3 ignores both, and an independent check got every matter's tokens as one's.
 
 `TestTheLedgerHasTheProvidersOwnCounts` holds the ledger and the sums, at every node, to the stand-in's own bill: three dialects, whole and streamed, with the calling node killed, the documents refiled, and each edit sent four times.

@@ -213,6 +213,9 @@ func (a *Account) price(v Inputs, day Day, req Request) (p price) {
 	if c := b.findHold(req.Hold, day); c != nil {
 		p.op = p.op.ending(c)
 		p.op.undoable = req.Kind == Charge
+		if req.Kind == Charge && req.Tokens > 0 {
+			p.op.Extension = c.extension
+		}
 		if req.Kind == Charge && req.Tokens > 0 && req.Spender != c.spender {
 			p.op.author = req.Spender
 		}

@@ -9,7 +9,7 @@ import (
 // Details are what a bill needs of a charge, and that could not be found out later. They are the op's Extension.
 // A charge from before format 13 has none.
 type Details struct {
-	UnixMS int64  // of the edit, or of a model call's hold
+	UnixMS int64  // of the hold, or of an edit that has none
 	Matter string // only if the document had been refiled by then: otherwise its name says
 	For    string // on whose behalf a model was called, on the agent's word
 	Counts Counts
@@ -94,9 +94,9 @@ func DetailsIn(e wire.Extension) (d Details) {
 	return d
 }
 
-// WithDetails adds to what the op has. One that makes no charge, now or later, keeps none.
+// WithDetails adds to what the op has. One that makes no charge, now or later, keeps none, and a charge that has its hold's keeps those.
 func (op Op) WithDetails(e wire.Extension) Op {
-	if op.kind == opOwe || op.kind == opReport || op.kind == opCharge && op.Tokens > 0 {
+	if op.kind == opHold || op.kind == opOwe || op.kind == opReport || op.kind == opCharge && op.Tokens > 0 && op.Extension == "" {
 		op.Extension += e
 	}
 	return op

@@ -67,7 +67,7 @@ type chargeAnswer struct {
 	Call   string `json:"call,omitzero" jsonschema:"the ID of the model call that this pays for; id is the same if it led to no edit"`
 	Model  string `json:"model,omitzero"`
 
-	Time   time.Time `json:"time,omitzero" jsonschema:"of the edit, or of the model call's hold; absent from before format 13"`
+	Time   time.Time `json:"time,omitzero" jsonschema:"of the hold, or of an edit that had none; absent from before format 13"`
 	Matter string    `json:"matter,omitzero" jsonschema:"that the document was in at that time"`
 	For    string    `json:"for,omitzero" jsonschema:"the model call's header Quillmesh-For"`
 

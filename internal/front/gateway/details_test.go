@@ -137,6 +137,24 @@ func TestTheLedgerHasTheProvidersOwnCounts(t *testing.T) {
 	}
 }
 
+// The edit is sent to another site than the one that has the hold.
+func TestAReservationIsBilledAsOfItsHold(t *testing.T) {
+	t.Parallel()
+	f := startFirm(t)
+	agent, base := f.Credential("a", auth.Agent), f.create("acme.lease")
+	f.Want(200, f.do(0, f.Admin, "PUT /v1/matters/bolt", `{"title":"A sale"}`))
+	var hold struct{ Reservation string }
+	json.Unmarshal([]byte(f.Want(200, f.do(0, agent, "POST /v1/docs/acme.lease/reservations", `{"id":"a:1","tokens":9}`)).Body), &hold)
+	held := time.Now()
+	f.Want(200, f.do(0, f.Admin, "PUT /v1/docs/acme.lease/matter", `{"matter":"bolt"}`))
+	f.Want(200, f.do(3, agent, "POST /v1/docs/acme.lease/edits", editing("a:1", base, fmt.Sprintf(`"tokens":7,"reservation":%q`, hold.Reservation))))
+	for node := range f.Nodes {
+		if rows := f.ledger(node)["acme.lease"]; len(rows) != 1 || rows[0].Matter != "acme" || rows[0].Time.IsZero() || rows[0].Time.After(held) {
+			t.Errorf("node %d has %+v for a hold that was granted by %v", node, rows, held)
+		}
+	}
+}
+
 func TestABarredProviderHearsNothing(t *testing.T) {
 	t.Parallel()
 	f := startFirm(t)
