@@ -51,7 +51,7 @@ var features = map[Feature]struct {
 	Extensions:   {"a new field of a stored record", 13},
 	ChosenPlaces: {"a place that outlasts a concurrent move", 13},
 
-	ChargeDetails:   {"saying whom a model call is for", 13},
+	ChargeDetails:   {"saying whom a model call is for, or spend by matter or by person", 13},
 	Matters:         {"a matter, a refiling or a share that lets someone suggest", 13},
 	ClosedDaysApart: {"a checkpoint that writes each closed day once", 13},
 	PlacesByLoad:    {"placing shards by their load", 13},

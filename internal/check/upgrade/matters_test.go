@@ -33,6 +33,10 @@ func TestMattersWaitForTheUpgradeAndThenTakeInEarlierCharges(t *testing.T) {
 		refusal := admin.ask(change[0], change[1], status(409))
 		f.expect(refusal.Code == "format_off", "%s gets %v", change[0], refusal.Reply)
 	}
+	for _, query := range []string{"matter=acme", "by=matter", "by=for"} { // A neighbour that knows no matters would add them all up.
+		refusal := admin.ask("GET /v1/pool/spend?"+query, "", status(200, 409))
+		f.expect(refusal.Code == "format_off", "spend with %s gets %v", query, refusal.Reply)
+	}
 	said, err := f.finishUpgrade(program, admin.node)
 	f.expect(err == nil, "finish-upgrade said %q", said)
 	for _, change := range changes {
@@ -41,6 +45,8 @@ func TestMattersWaitForTheUpgradeAndThenTakeInEarlierCharges(t *testing.T) {
 	pay()
 	ledger := admin.get("/v1/pool/charges?fresh=true").Body
 	f.expect(strings.Count(ledger, `"tokens":5,"matter":"acme"}`) == edits-1 && strings.Count(ledger, `Z","matter":"bolt"}`) == 1, "the ledger is %s", ledger)
+	sums := admin.get("/v1/pool/spend?matter=acme&by=matter&fresh=true").Body
+	f.expect(strings.Contains(sums, fmt.Sprintf(`"matter":"acme","tokens":%d,`, 5*(edits-1))), "the sums are %s", sums)
 	if f.breach() != nil {
 		t.Error(f.breach())
 	}

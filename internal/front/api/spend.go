@@ -14,6 +14,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/ops/spend"
 	"quillmesh.dev/quillmesh/internal/ops/tokens"
 	"quillmesh.dev/quillmesh/internal/problem"
+	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 const (
@@ -51,21 +52,28 @@ func (s *server) spend(c *call) error {
 		Only:   spend.Key{Doc: c.doc, Agent: q.Get("agent"), Model: q.Get("model"), Matter: q.Get("matter")},
 		Secure: s.Verifier != nil, Caller: c.who.name(), Reader: c.who.grant(),
 	}
+	if q.Has("matter") {
+		q.err = cmp.Or(q.err, checkMatterID(query.Only.Matter))
+	}
 	if err := c.checkSpendOf(query.Only.Matter); err != nil {
 		return err
 	}
 	if format != "" && format != "csv" && format != "json" {
 		q.refuse("format must be json or csv")
 	}
+	if q.Has("month") { // To ignore it would pass today's rows off as that month's.
+		q.refuse("spend is not added up by month: give the month's last day as day, and its length as days")
+	}
 	last, err := c.day()
 	if err == nil {
 		query.By, err = spend.ParseGrouping(q.Get("by"))
 	}
-	if err != nil {
+	if err = cmp.Or(err, q.err); err != nil {
 		return err
 	}
-	if q.err != nil {
-		return q.err
+	// A neighbour of an earlier release would add up all matters as one.
+	if off := s.node.Format().Require(wire.ChargeDetails); off != nil && query.IsForBill() {
+		return off
 	}
 	pool, err := tokens.PoolOp.Do(&c.req, last)
 	if err != nil {
@@ -111,7 +119,7 @@ func (c *call) writeSpendCSV(query tokens.SpendQuery) error {
 	return c.download("the spend", "text/csv; charset=utf-8", func(to io.Writer) error {
 		out := csv.NewWriter(to)
 		columns, cells := spend.Columns, spend.Row.Cells
-		if query.By.Matter || query.By.For || query.Only.Matter != "" {
+		if query.IsForBill() {
 			columns, cells = spend.BillColumns, spend.Row.BillCells
 		}
 		out.Write(columns)

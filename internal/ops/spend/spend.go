@@ -235,6 +235,7 @@ func (q Query) Merge(pages []Page) (merged Page, _ error) {
 	}
 	slices.SortFunc(rows, inOrder)
 	for _, row := range rows {
+		row.Unknown = row.Measured - row.Input - row.CacheRead - row.CacheWrite - row.Output // A node of release 0.3 sends no Split.
 		n := len(merged.Rows)
 		switch {
 		case merged.Next != "" && inOrder(row, last) > 0:

@@ -135,3 +135,11 @@ func TestPagesThatCoverSomeOfTheDocumentsAddUpToTheSameRows(t *testing.T) {
 		}
 	}
 }
+
+func TestAPageFromANodeThatSendsNoSplitIsUnknown(t *testing.T) {
+	earlier, present := Row{Tokens: 12, Measured: 10, Declared: 2}, Row{Tokens: 5, Measured: 5, Split: Split{Input: 3, Unknown: 2}}
+	merged, err := Query{Limit: 1}.Merge([]Page{{Rows: []Row{earlier}}, {Rows: []Row{present}}})
+	if want := (Split{Input: 3, Unknown: 12}); err != nil || merged.Rows[0].Split != want {
+		t.Errorf("the sum is %+v, %v, and should have %+v", merged, err, want)
+	}
+}

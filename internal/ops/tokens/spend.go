@@ -28,6 +28,9 @@ type SpendQuery struct {
 	Reader *auth.Grant
 }
 
+// IsForBill reports whether the query tells matters apart, or those whom calls were for.
+func (q SpendQuery) IsForBill() bool { return q.By.Matter || q.By.For || q.Only.Matter != "" }
+
 // Row gives the row of the report that some charges belong to, and whether the query wants it.
 func (q SpendQuery) Row(charge Charge, count int64) (key spend.Key, sum spend.Charges, wanted bool) {
 	key = spend.Key{Doc: charge.Doc, Agent: SpenderOf(cmp.Or(charge.Call, charge.ID), q.Secure), Model: charge.Model, Matter: charge.Matter, For: charge.For}
@@ -55,7 +58,11 @@ func SpenderOf(id string, secure bool) string {
 func (o *Ops) Spend(ctx context.Context, q SpendQuery) (spend.Page, error) {
 	if q.Only.Doc != "" {
 		shard := mesh.ShardOf(q.Only.Doc)
-		return methodSpend.OnShard(ctx, o.node, shard, spendOf{placement.Set(0).With(shard), q})
+		page, err := methodSpend.OnShard(ctx, o.node, shard, spendOf{placement.Set(0).With(shard), q})
+		if err != nil {
+			return spend.Page{}, err
+		}
+		return q.Merge([]spend.Page{page})
 	}
 	var pages []spend.Page
 	for _, p := range node.Everywhere(ctx, o.node, methodSpend, func(shards placement.Set) spendOf { return spendOf{shards, q} }) {
