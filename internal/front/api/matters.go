@@ -152,11 +152,19 @@ func (s *server) matters(c *call) error {
 	return c.reply(answer)
 }
 
+// maxMatterBody has room for the largest team, with the longest names.
+const maxMatterBody = 512 << 10
+
 func (s *server) setMatter(c *call) error {
 	id := c.r.PathValue("id")
-	var request matterSettings
-	if err := cmp.Or(checkMatterID(id), s.decode(c, &request)); err != nil {
+	var b body
+	defer s.release(&b)
+	var request *matterSettings
+	if err := cmp.Or(checkMatterID(id), s.decodeLarge(c, &b, maxMatterBody, &request)); err != nil {
 		return err
+	}
+	if request == nil { // It would lift a restriction, and is what a program sends when it has lost its value.
+		return problem.New(problem.BadRequest, "the body must be an object, with all the matter's settings")
 	}
 	m := access.Matter{Title: request.Title, Client: request.Client, Team: request.Team, Restricted: request.Restricted}
 	if request.Providers != nil {

@@ -254,6 +254,26 @@ func TestATeamsRolesSharesAndRefiling(t *testing.T) {
 	wantLevels(map[string][3]int{"ed": none, "guest": {200, 403, 403}})
 }
 
+func TestTheLargestTeamFitsAndSlipsAreRefused(t *testing.T) {
+	t.Parallel()
+	f := startPlainFirm(t, lab.Config{Delays: &lab.Delays{}})
+	var members []string
+	for i := range 1000 {
+		members = append(members, fmt.Sprintf(`{"group":"%0256d","role":"suggester"}`, i))
+	}
+	team := `"team":[` + strings.Join(members, ",") + `],"restricted":true`
+	f.definitely(f.Nodes[0], f.admin, "PUT /v1/matters/acme", "{"+team+"}", 200)
+	f.definitely(f.Nodes[0], f.admin, "PUT /v1/matters/acme", "null", 400)
+	for _, n := range f.Nodes {
+		if read := f.definitely(n, f.admin, "GET /v1/matters/acme?fresh=true", "", 200); !strings.Contains(read.body, team) {
+			t.Errorf("%s has %.200s", n, read.body)
+		}
+	}
+	for _, query := range []string{"matter=", "matter=Acme", "month=2027-01"} {
+		f.definitely(f.Nodes[0], f.admin, "GET /v1/pool/spend?"+query, "", 400)
+	}
+}
+
 // An editor types at a far site while being made a suggester, and that site is cut off.
 func TestNothingIsAcknowledgedUnderATeamsOldRights(t *testing.T) {
 	t.Parallel()
