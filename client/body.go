@@ -13,15 +13,16 @@ import (
 // A body is an answer that may take as long as it likes, but is given up when the node falls silent:
 // at once if another node is quicker to say that it is ready, and in any case after the client's patience.
 type body struct {
-	ctx     context.Context
-	cancel  context.CancelCauseFunc
-	client  *Client
-	node    string
-	overdue time.Duration // between two parts of the answer
-	stream  io.ReadCloser
-	stale   bool // as the answer's header says
-	etag    ETag
-	endMark string // the last line of a whole answer, if the header gives one
+	ctx      context.Context
+	cancel   context.CancelCauseFunc
+	client   *Client
+	node     string
+	overdue  time.Duration // between two parts of the answer
+	patience time.Duration // likewise, before it is given up whatever other nodes say
+	stream   io.ReadCloser
+	stale    bool // as the answer's header says
+	etag     ETag
+	endMark  string // the last line of a whole answer, if the header gives one
 
 	mu       sync.Mutex
 	doubt    *time.Timer
@@ -31,7 +32,7 @@ type body struct {
 
 // newBody starts the wait for an answer, which cannot begin while the request is still being sent.
 func (c *Client) newBody(ctx context.Context, node string, sending time.Duration) *body {
-	b := &body{client: c, node: node, overdue: lookout.Overdue}
+	b := &body{client: c, node: node, overdue: lookout.Overdue, patience: c.patience}
 	b.ctx, b.cancel = context.WithCancelCause(ctx)
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -71,7 +72,7 @@ func (b *body) beginWait() {
 	defer b.mu.Unlock()
 	b.wait++
 	b.doubt.Reset(b.overdue)
-	b.deadline.Reset(b.client.patience)
+	b.deadline.Reset(b.patience)
 }
 
 func (b *body) endWait() {

@@ -130,6 +130,7 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 
 ## What clients meet
 
+- [Events](events.md): positions in the records and one encrypted cursor, in the place of a log of events; a miss that only real processes showed.
 - [Silent nodes](silent-nodes.md): a client leaves one only for a node that has just proved quicker.
 - [An edit's way through HTTP](api-edit-path.md): a strict parser, and bounded memory for slow clients.
   **Partly replaced:** its fixed memory for bodies, by [a share of the budget](containment.md).

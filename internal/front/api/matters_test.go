@@ -98,6 +98,7 @@ func (f *firm) askEveryRoute(name, who string, hidden []string) {
 			a = f.once(f.Nodes[len(request)%len(f.Nodes)], who, request, body)
 			return a.StatusCode != 0 && a.StatusCode != 503
 		})
+		a.body = eventCursor.ReplaceAllString(a.body, "")
 		return a
 	}
 	has := func(pattern string, parts []string) bool {
@@ -153,7 +154,7 @@ func (f *firm) askEveryTool(name, who string) {
 		}
 		defer response.Body.Close()
 		answer, _ := io.ReadAll(response.Body)
-		return string(answer)
+		return eventCursor.ReplaceAllString(string(answer), "")
 	}
 	tools, refusals := toolNames.FindAllStringSubmatch(call(`{"jsonrpc":"2.0","id":1,"method":"tools/list"}`), -1), 0
 	for _, tool := range tools {
@@ -171,6 +172,9 @@ func (f *firm) askEveryTool(name, who string) {
 		f.Errorf("none of %d tools refused %s, so they were hardly tried", len(tools), name)
 	}
 }
+
+// eventCursor is encrypted, and so long that it often has any two letters by chance. check/following tests that it shows nothing.
+var eventCursor = regexp.MustCompile(`A[\w-]{1000}[\w-]{931}`)
 
 // cursorIn decodes a page's next.
 func cursorIn(body string) string {

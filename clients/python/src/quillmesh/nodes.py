@@ -107,11 +107,16 @@ class Nodes:
                 relay = request.enter_context(closing(Relay(sending, overdue_seconds, lambda: self._doubt(node))))
                 with self._lookout.sending(node, to_send):
                     response = relay.response()
-            if not response.is_success:
-                response.read()
-                raise Refused(response)
+            _successful(response)
             self._lookout.heard(node)
             yield response
+
+    @contextmanager
+    def stream(self, url: str, query: dict[str, Any], silence_seconds: float) -> Iterator[httpx.Response]:
+        """Is `open` for server-sent events that may be far apart."""
+        headers, timeout = {"Accept": "text/event-stream"}, httpx.Timeout(PATIENCE_SECONDS, read=silence_seconds)
+        with self._http.stream("GET", url, params=_given(query), headers=headers, timeout=timeout) as response:
+            yield _successful(response)
 
     def send(
         self,
@@ -134,6 +139,13 @@ class Nodes:
             self.avoid(loser)
         self._failed_at[verdict.winner] = -math.inf
         return httpx.ReadTimeout(f"it is silent or not ready, and {verdict.winner} is ready")
+
+
+def _successful(response: httpx.Response) -> httpx.Response:
+    if not response.is_success:
+        response.read()
+        raise Refused(response)
+    return response
 
 
 def _pause(rounds: int, failures: list[Exception]) -> float:
