@@ -3,6 +3,7 @@ package api
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"quillmesh.dev/quillmesh/internal/ops/docs"
 	"quillmesh.dev/quillmesh/internal/problem"
@@ -92,20 +93,22 @@ func (s *server) summariesInSlot(c *call, matter, after string, limit int) (summ
 
 // visibleDocs gives, in order, up to limit of the caller's documents that sort beyond after.
 func (c *call) visibleDocs(after string, limit int) (names []string, more bool, err error) {
-	for _, prefix := range c.who.readable().Prefixes() {
-		if prefix < after && !strings.HasPrefix(after, prefix) {
-			continue // An earlier page had all of these.
+	return c.firstDocs(c.who.readable().Prefixes(), after, limit, c.who.sees)
+}
+
+// firstDocs ends early if many requests have taken half the call's time, but not before it has a name, which its cursor needs.
+func (c *call) firstDocs(prefixes []string, after string, limit int, isListed func(doc string) bool) (names []string, more bool, _ error) {
+	const leastRequests = 8
+	requests := 0
+	for page, err := range docs.PagesUnder(&c.req, prefixes, after, limit+1) {
+		if err != nil {
+			return nil, false, err
 		}
-		for doc, err := range docs.Each(&c.req, docs.ListQuery{Prefix: prefix, After: after, Limit: limit + 1}) {
-			switch {
-			case err != nil:
-				return nil, false, err
-			case !c.who.sees(doc):
-			case len(names) == limit:
-				return names, true, nil
-			default:
-				names = append(names, doc)
-			}
+		if names = append(names, slices.DeleteFunc(page, func(doc string) bool { return !isListed(doc) })...); len(names) > limit {
+			return names[:limit], true, nil
+		}
+		if requests++; requests >= leastRequests && len(names) > 0 && time.Until(c.req.Due()) < answerWithin/2 {
+			return names, true, nil
 		}
 	}
 	return names, false, nil
@@ -115,21 +118,14 @@ func (c *call) visibleDocs(after string, limit int) (names []string, more bool, 
 func (s *server) docsOfMatter(c *call, matter, after string, limit int) (names []string, more bool, err error) {
 	filings := s.policy.Access()
 	isListed := func(doc string) bool { return doc > after && filings.MatterOf(doc) == matter && c.who.sees(doc) }
-	for doc, err := range docs.Each(&c.req, docs.ListQuery{Prefix: matter + ".", After: after, Limit: limit + 1}) {
-		if err != nil {
-			return nil, false, err
-		}
-		if isListed(doc) {
-			names = append(names, doc)
-		}
-		if len(names) > limit {
-			break
-		}
+	if names, more, err = c.firstDocs([]string{matter + "."}, after, limit, isListed); err != nil {
+		return nil, false, err
 	}
-	names = append(names, slices.DeleteFunc(filings.DocsFiledIn(matter), func(doc string) bool { return !isListed(doc) })...)
+	isLeftOut := func(doc string) bool { return !isListed(doc) || more && doc > names[len(names)-1] }
+	names = append(names, slices.DeleteFunc(filings.DocsFiledIn(matter), isLeftOut)...)
 	slices.Sort(names)
 	names = slices.Compact(names)
-	return names[:min(len(names), limit)], len(names) > limit, nil
+	return names[:min(len(names), limit)], more || len(names) > limit, nil
 }
 
 const usualPage = docs.UsualPage

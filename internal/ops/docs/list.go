@@ -51,6 +51,58 @@ func Each(r *dispatch.Request, q ListQuery) iter.Seq2[string, error] {
 	}
 }
 
+// pageAfterLeap is small, since most of such a page may lie between two prefixes.
+const pageAfterLeap = 128
+
+// PagesUnder yields in order, a request at a time, the names beyond after that have one of the prefixes, until the first error.
+// The prefixes are sorted, and none begins another. The caller expects to want so many names.
+//
+// Each request asks every shard, and one person can have thousands of prefixes. So a request runs on past its prefix,
+// and the next leaps to the first that it did not reach. Pages grow while they follow each other, for a caller that passes over many.
+func PagesUnder(r *dispatch.Request, prefixes []string, after string, wanted int) iter.Seq2[[]string, error] {
+	return func(yield func([]string, error) bool) {
+		reach := func(name string) (isUnder bool) {
+			for len(prefixes) > 0 && prefixes[0] < name && !strings.HasPrefix(name, prefixes[0]) {
+				prefixes = prefixes[1:]
+			}
+			return len(prefixes) > 0 && strings.HasPrefix(name, prefixes[0])
+		}
+		limit := wanted
+		for isUnder := reach(after); len(prefixes) > 0; {
+			if !isUnder {
+				after, limit = max(after, justBefore(prefixes[0])), wanted
+				if len(prefixes) > 1 {
+					limit = pageAfterLeap
+				}
+			}
+			page, err := ListOp.Do(r, ListQuery{Prefix: commonStart(prefixes[0], prefixes[len(prefixes)-1]), After: after, Limit: limit})
+			var names []string
+			for _, after = range page {
+				if isUnder = reach(after); isUnder {
+					names = append(names, after)
+				}
+			}
+			if !yield(names, err) || err != nil || len(page) < limit {
+				return
+			}
+			limit = min(2*limit, max(wanted, UsualPage))
+		}
+	}
+}
+
+// justBefore sorts before a prefix, which is not empty, and after every name that does.
+func justBefore(prefix string) string {
+	last := len(prefix) - 1
+	return prefix[:last] + string([]byte{prefix[last] - 1, 0x7f})
+}
+
+func commonStart(a, b string) string {
+	for !strings.HasPrefix(b, a) {
+		a = a[:len(a)-1]
+	}
+	return a
+}
+
 // List returns the names in order.
 func (o *Ops) List(ctx context.Context, q ListQuery) ([]string, error) {
 	list := replica.List{Prefix: q.Prefix, After: q.After, Limit: q.Limit, System: strings.Contains(q.Prefix, "~")}
