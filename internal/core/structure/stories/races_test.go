@@ -244,6 +244,10 @@ func hasJoined(now, before string, words []string) bool {
 	return false
 }
 
+func isPlacedAt(item read.Item, at int) bool {
+	return item.State == sheet.Unsure.String() && item.At != nil && *item.At == at
+}
+
 // The clipboard is from before the formatting, and the paste has seen everything.
 func TestFormattingThatRacedWithACutIsListedOnceItsWordsArePasted(t *testing.T) {
 	for seed := range uint64(100) {
@@ -267,7 +271,8 @@ func TestFormattingThatRacedWithACutIsListedOnceItsWordsArePasted(t *testing.T) 
 		clipboard := operation.SliceOf(stored.At(r.Docs[1].Freeze(), base).ForSlices(), "", from, to)
 		r.operate(1, r.Docs[1].Version(), operation.Request{Patches: []operation.Patch{{At: r.Sheet(1).Len(), Slice: &clipboard}}})
 		r.Sync()
-		if items := r.listed(0); len(items) != 1 || !strings.Contains(items[0].Text, words[from+6:from+11]) {
+		pasted := r.Sheet(0).Len() - (to - from)
+		if items := r.listed(0); len(items) != 1 || !strings.Contains(items[0].Text, words[from+6:from+11]) || !isPlacedAt(items[0], pasted) {
 			t.Errorf("seed %d: after the paste the items are %+v", seed, items)
 		}
 		if r.confirmAll(); len(r.listed(0)) > 0 {
@@ -290,6 +295,8 @@ func TestFormattingThatRacedWithTheCutOfOneWordIsListedOnceThatIsPasted(t *testi
 		r.operate(1, r.Docs[1].Version(), operation.Request{Patches: []operation.Patch{paste}})
 		if r.Sync(); len(r.listed(0)) != items {
 			t.Errorf("after a paste of %d characters the items are %+v", length, r.listed(0))
+		} else if item := r.listed(0)[0]; length >= len("w002x") && !isPlacedAt(item, r.Sheet(0).Len()-length) {
+			t.Errorf("after a paste of %d characters the item is not on them: %+v", length, item)
 		}
 	}
 }
