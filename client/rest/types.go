@@ -136,7 +136,7 @@ type ChargeAnswer struct {
 	Tokens     int64     `json:"tokens"`
 	Call       string    `json:"call,omitzero"` // the ID of the model call that this pays for; id is the same if it led to no edit
 	Model      string    `json:"model,omitzero"`
-	Time       time.Time `json:"time,omitzero"`   // of the edit, or of the model call's hold; absent from before format 13
+	Time       time.Time `json:"time,omitzero"`   // of the hold, or of an edit that had none; absent from before format 13
 	Matter     string    `json:"matter,omitzero"` // that the document was in at that time
 	For        string    `json:"for,omitzero"`    // the model call's header Quillmesh-For
 	Input      int64     `json:"input,omitzero"`  // a model call has this and the next four, which add up to tokens

@@ -183,7 +183,7 @@ export interface ChargeAnswer {
   matter?: string;
   model?: string;
   output?: number;
-  /** of the edit, or of the model call's hold; absent from before format 13 */
+  /** of the hold, or of an edit that had none; absent from before format 13 */
   time?: string;
   tokens: number;
   /** charged without a usage from the provider */
