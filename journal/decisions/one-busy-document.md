@@ -20,7 +20,7 @@ Status: stands.
 - Whenever jobs run, and in whatever order they are heard from, an edit is refused or quoted as by a text that is always at hand: `TestAnEditIsAdmittedAlikeWhoeverHasTheText`.
 - Lanes write the same rows: `TestLanesMakeTheSameIndex`.
 
-An inquiry is answered only for a text with no values and no pins. Any other edit may need a plan, and so has the text come back, as every read does. A loan also ends every 256 ms, so that the text can be imaged or unloaded.
+An inquiry is answered only for a text with no values and no pins, and formatting that comes later voids the answer. Any other edit may need a plan, and so has the text come back, as every read does. A loan also ends every 256 ms, so that the text can be imaged or unloaded.
 
 ## Admitting: the options
 
@@ -46,7 +46,7 @@ Jobs may run in any order, and the core has no goroutines. So the jobs of a loan
 | 62,000 with `--batch 2ms`: the same | | | 55,700 |
 
 From 50,000 up the p99 was 1.3 to 2.7 s. **The targets are missed:** 80,000 edits/s, and a p99 of 15 ms at 20,000 and 25 at 50,000. A node took 4.2 cores at 20,000, against 3.4.
-With the first three changes, offers of 65,000 and 80,000 with retries collapsed to under 14,000 acknowledged a second, and were stopped unchecked. That was not tried again, nor on c50ab937.
+With the first three changes, offers of 65,000 and 80,000 with retries collapsed to under 14,000 acknowledged a second, and were stopped unchecked. That was not tried again there, but [on six cores](../measurements/check-of-one-busy-document.md) c50ab937 sags further.
 On six crowded cores, `bench overload` at 30,000 took 16,600 and 19,100 a second, against 15,800 and 14,500. Its p99 was 2.8 and 3.1 s, against 2.7 and 2.2.
 
 Merging batches of 8 in parallel, and not only those of 32, gave 11; 36 at 20,000, and the text was in use 43% of the time against 53%. Its partner run was starved, so that is not shown, and we left it.
