@@ -57,7 +57,7 @@ var features = map[Feature]struct {
 	Events:       {"following events, or mentioning somebody,", 13},
 	Visits:       {"keeping what you have seen", 13},
 
-	ChargeDetails:   {"saying whom a model call is for", 13},
+	ChargeDetails:   {"saying whom a model call is for, or spend by matter or by person", 13},
 	Matters:         {"a matter, a refiling or a share that lets someone suggest", 13},
 	ClosedDaysApart: {"a checkpoint that writes each closed day once", 13},
 	PlacesByLoad:    {"placing shards by their load", 13},
