@@ -8,6 +8,7 @@ It attacked [loans, inquiries, trails and lanes](../decisions/one-busy-document.
 | --- | --- | --- |
 | Two sites could list different rivals for one version. c50ab937 has this too. | A rejected edit stands in as an empty one on the newest version, and that version passed for what its site had seen. Patches were then marked `told` too soon, and missed a later rival from that site. The batch was right, and `Apply` wrong. | `TestARejectedEditHidesNoConflictOfItsSite`, and seed 959 of `TestBatchesAgreeWithApply` |
 | A plain rewrite lost formatting that its site already had, if that came after its inquiry was answered and the text was still lent. | The answer was checked again only against a text at hand. It is now void unless its text had all the formatting that has been applied. | `TestARewriteKeepsFormattingThatIsNewerThanItsInquiry` |
+| A merge panicked, in one of about 2,000 further seeds. | A block's footprints were piled up by author, and one had outlasted its patch's record. Such a one now counts as nobody's. Why it stayed was not traced: probably its block split behind the sweep. | `TestAFootprintMayOutlastItsPatchsRecord` |
 | `bench overload` crashed at once. | Its light writers had no lookout. | the scenario's own |
 
 The first guess for seed 959 was that a partition found one rival too many. Comparing each patch's rivals after every batch showed that the other twin had one too few.
@@ -31,7 +32,7 @@ The collapse at 65,000 and 80,000 on 32 cores was not tried again.
 
 - An edit whose inquiry has been answered is still refused if its document is erased, or its base expires. A read ends a loan that would go on. `service/loan_test.go` keeps these.
 - Comments and suggestions that come after an answer change no plan, since only the base decides whether one is needed.
-- Three nodes under the race detector took 96,000 edits on old bases, with pastes, comments, suggestions, erasures, pauses and a kill. There was no race. Every refusal for range was right.
+- Three nodes under the race detector took 136,000 edits on old bases in two runs, with pastes, comments, suggestions, formatting, erasures, pauses, kills and a wiped disk. There was no race. Every refusal for range was right.
   Each acknowledged edit was in the history once, with the words of its base, from the log and from the index. The three sites gave the same texts, pages, range histories and conflicts.
 - With lanes forced on for every job, in runs of two edits, the history's tests (under the race detector) and `TestHistoryUnderFaults` give the same answers. Only the test of a job's length fails, as it must.
 - `verify` with two nodes a site, 3,000 edits/s, batches, pastes and faults: every promise held, time limits aside.

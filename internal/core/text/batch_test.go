@@ -254,3 +254,9 @@ func TestARejectedEditHidesNoConflictOfItsSite(t *testing.T) {
 		t.Errorf("one site lists %+v, and another %+v", got, want)
 	}
 }
+
+// In this history a block's footprints are piled up after the record of one of their patches has been freed.
+func TestAFootprintMayOutlastItsPatchsRecord(t *testing.T) {
+	t.Parallel()
+	runBatches(t, 400428)
+}

@@ -22,7 +22,11 @@ func (t *patchTable) newPile(shape footprint, patches []patchID) pile {
 
 func (t *patchTable) extend(p *pile, patches ...patchID) {
 	for _, id := range patches {
-		if author := t.record(id).author(); author != p.author {
+		var author authorCode
+		if !id.before(t.first()) { // A footprint may outlast its patch's record. No search goes back that far.
+			author = t.record(id).author()
+		}
+		if author != p.author {
 			p.author, p.streak = author, 0
 		}
 		p.patches, p.streak = append(p.patches, id), p.streak+1
