@@ -172,6 +172,13 @@ func (q *query) refuse(format string, args ...any) {
 	}
 }
 
+// refuseUnbuilt is for a parameter that a later release is to have. Ignoring it would answer another question than was asked.
+func (q *query) refuseUnbuilt(name, instead string) {
+	if q.Has(name) {
+		q.refuse("this release does not have %s yet: %s", name, instead)
+	}
+}
+
 func (q *query) number(name string, absent, least, most int) int {
 	if !q.Has(name) {
 		return absent

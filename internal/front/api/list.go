@@ -30,6 +30,7 @@ func (s *server) list(c *call) error {
 	q := c.query()
 	limit, after, words := q.pageSize(), q.Get("after"), strings.Fields(folded(q.Get("q")))
 	matter := q.matter()
+	q.refuseUnbuilt("needs", "follow /v1/events with to=me and team=me, or go by unseen in this list")
 	if len(words) > 20 {
 		q.refuse("q may have up to 20 words")
 	}

@@ -54,6 +54,7 @@ func (s *server) spend(c *call) error {
 	if err := c.checkSpendOf(query.Only.Matter); err != nil {
 		return err
 	}
+	q.refuseUnbuilt("month", "give the month's last day as day, and its length as days")
 	if format != "" && format != "csv" && format != "json" {
 		q.refuse("format must be json or csv")
 	}
