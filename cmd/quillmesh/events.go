@@ -77,7 +77,7 @@ func (f *following) keep(cursor string) error {
 	if f.After = cursor; f.cursorFile == "" {
 		return nil
 	}
-	return durable.WriteFile(f.cursorFile, []byte(cursor+"\n"), 0o600)
+	return durable.Swap(f.cursorFile, []byte(cursor+"\n"), 0o600)
 }
 
 // follow keeps a cursor only once finish has said that all the events before it are dealt with.

@@ -52,6 +52,17 @@ func (t terminal) awaitFile(name string) {
 	})
 }
 
+// failsOnAFullDisk runs a follower whose files cannot grow to a cursor's length. It must end, and leave its last cursor whole.
+func (t terminal) failsOnAFullDisk(cursorFile string, command ...string) {
+	t.Helper()
+	before, err := os.ReadFile(filepath.Join(t.dir, cursorFile))
+	t.check(err)
+	said, err := t.command("sh", append([]string{"-c", `ulimit -f 1 && exec "$@"`, "sh"}, command...)...).CombinedOutput()
+	if after, _ := os.ReadFile(filepath.Join(t.dir, cursorFile)); err == nil || !strings.Contains(string(said), "file too large") || string(after) != string(before) {
+		t.Errorf("on a full disk it ends with %v, says %q, and leaves %d bytes of a cursor of %d", err, said, len(after), len(before))
+	}
+}
+
 const hookSecret = "whsec_MDEyMzQ1Njc4OWFiY2RlZjAxMjM0NTY3ODlhYmNkZWY="
 
 // receiver takes signed events, or answers with another status if it has been given one.
@@ -130,6 +141,8 @@ func TestForwardLosesNoEventWhenItsReceiverItsNodeOrItselfFails(test *testing.T)
 	kill()
 	t.says("", "import", "meanwhile", "sale.txt")
 	hook.answerWith(0)
+	t.failsOnAFullDisk("quillmesh-forward.cursor", append([]string{labtest.Binary(t)}, forward...)...)
+	hook.with(func() bool { clear(hook.taken); return true })() // Its cursor has not moved, so they come again.
 	kill = t.background(labtest.Binary(t), forward...)
 	t.until("both arrive", hook.with(func() bool { return hook.taken["created refused"] && hook.taken["created meanwhile"] }))
 	cluster.Nodes[0].Kill()
@@ -179,9 +192,14 @@ func TestTheExampleAgentAnswersAMentionOnceWithASuggestion(test *testing.T) {
 	kill()
 	t.write("mention.cursor", string(first)) // It is told of the same mention again.
 	ann.says("", "comment", "lease", "--on", "The Buyer shall pay", "--mention", "drafter", "And this one")
-	drafter.background(program)
+	drafter.failsOnAFullDisk("mention.cursor", program)
+	ann.says("", "import", "will", "sale.txt")
+	cluster.Nodes[2].Kill()
+	ann.says("", "comment", "will", "--on", "The Buyer shall pay", "--mention", "drafter", "Though your first node is down")
+	drafter.background(program, "-url", cluster.Nodes[2].URL+","+cluster.Nodes[1].URL)
 	ann.eventually("I have suggested new words.", "comments", "lease")
-	if calls := len(provider.Bill()); calls != 2 {
-		t.Errorf("two mentions led to %d calls of the model", calls)
+	ann.eventually("I have suggested new words.", "comments", "will")
+	if calls := len(provider.Bill()); calls != 3 {
+		t.Errorf("three mentions led to %d calls of the model", calls)
 	}
 }

@@ -19,6 +19,7 @@ import (
 	"io/fs"
 	"log"
 	"net/http"
+	"net/url"
 	"os"
 	"slices"
 	"strings"
@@ -70,13 +71,26 @@ func (a *agent) run(ctx context.Context, cursorFile string) error {
 			err = a.lookEverywhere(ctx)
 		}
 		if err == nil && event.Cursor != "" { // Only now, so that a crash repeats events and loses none.
-			err = errors.Join(os.WriteFile(cursorFile+".new", []byte(event.Cursor), 0o600), os.Rename(cursorFile+".new", cursorFile))
+			err = keep(cursorFile, event.Cursor)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// keep leaves the last cursor whole if the next cannot be written, as on a full disk.
+func keep(file, cursor string) error {
+	next, err := os.OpenFile(file+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC|os.O_SYNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = next.WriteString(cursor)
+	if err = errors.Join(err, next.Close()); err != nil {
+		return err
+	}
+	return os.Rename(next.Name(), file)
 }
 
 func (a *agent) lookEverywhere(ctx context.Context) error {
@@ -99,7 +113,7 @@ func (a *agent) answerAll(ctx context.Context, doc, version string) error {
 				err = a.answer(ctx, doc, page.Version, page.Items[i], request)
 			}
 		}
-		if refusal, refused := errors.AsType[*client.Error](err); refused {
+		if refusal, refused := errors.AsType[*client.Error](err); refused && refusal.Status != http.StatusUnauthorized {
 			log.Printf("%s: %v", doc, refusal) // It may have been erased, or put behind a wall. The other documents still need answers.
 		} else if err != nil {
 			return err
@@ -156,9 +170,21 @@ func (a *agent) suggest(ctx context.Context, doc, version string, thread client.
 	return err
 }
 
+// ask goes on to the next node if one cannot be reached, or its site is cut off.
 func (a *agent) ask(ctx context.Context, doc, request, words string) (redraft, reservation string, err error) {
+	for _, node := range a.config.URLs {
+		redraft, reservation, err = a.askAt(ctx, node, doc, request, words)
+		_, isLost := errors.AsType[*url.Error](err)
+		if refusal, refused := errors.AsType[*openai.Error](err); !isLost && !(refused && refusal.StatusCode == http.StatusServiceUnavailable) {
+			break
+		}
+	}
+	return redraft, reservation, err
+}
+
+func (a *agent) askAt(ctx context.Context, node, doc, request, words string) (redraft, reservation string, err error) {
 	var response *http.Response
-	models := openai.NewClient(option.WithBaseURL(a.config.URLs[0]+"/v1/docs/"+doc+"/openai/v1"),
+	models := openai.NewClient(option.WithBaseURL(node+"/v1/docs/"+doc+"/openai/v1"),
 		option.WithAPIKey(cmp.Or(a.config.Credential, a.name)), option.WithHTTPClient(a.models))
 	completion, err := models.Chat.Completions.New(ctx, openai.ChatCompletionNewParams{
 		Model: a.model, MaxCompletionTokens: openai.Int(1000),

@@ -1,6 +1,6 @@
 // Package durable writes small files, such as keys, so that a power cut afterwards loses nothing.
 //
-// It writes in place, since a file may have been given to the account that a node runs as.
+// Except for Swap, it writes in place, since a file may have been given to the account that a node runs as.
 package durable
 
 import (
@@ -14,6 +14,20 @@ var syncFile = (*os.File).Sync // Tests watch it.
 // WriteFile replaces a file's content. It makes any folder that is missing, for its owner alone.
 func WriteFile(path string, content []byte, mode os.FileMode) error {
 	return write(path, os.O_TRUNC, mode, func(*os.File) []byte { return content })
+}
+
+// Swap is WriteFile for a file that is rewritten often. A crash or a full disk leaves the old content or the new, whole.
+func Swap(path string, content []byte, mode os.FileMode) error {
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		path = target
+	}
+	next := path + ".new"
+	if err := WriteFile(next, content, mode); err != nil {
+		os.Remove(next)
+		return err
+	}
+	defer SyncFolder(filepath.Dir(path))
+	return os.Rename(next, path)
 }
 
 // AppendLines adds to a file, and begins a new line first if its last one has no end.
