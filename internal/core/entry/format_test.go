@@ -51,7 +51,11 @@ func TestAnEntryKeepsFieldsThatThisBuildDoesNotKnow(t *testing.T) {
 				!bytes.Equal(read.Encode(), data) {
 				t.Errorf("%+v is read as %+v, %v", e, read, err)
 			}
-			if (plain.Format() == 12) != (int(e.Kind) < kindFeatures.InBase) || read.Format() != 13 {
+			want := wire.Format(12)
+			if e.Kind == Announce || e.Kind == Seen {
+				want = 13
+			}
+			if plain.Format() != want || read.Format() != 13 {
 				t.Errorf("kind %d has format %d, and with an extension %d", e.Kind, plain.Format(), read.Format())
 			}
 			if _, isLarge := PayloadOf(data); isLarge != (e.Edit.Payload != nil) {

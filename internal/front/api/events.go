@@ -32,6 +32,7 @@ var eventParameters = []parameter{
 	{"to", "string", "me: only comments that mention the caller"},
 	{"team", "string", "me: only the matters whose teams have the caller; with to, either"},
 	meParameter,
+	freshParameter,
 }
 
 // eventBytes is about the most that an event takes in memory.
@@ -39,6 +40,9 @@ const eventBytes = 512
 
 func (s *server) events(c *call) error {
 	query, err := c.eventQuery()
+	if err == nil {
+		err = c.awaitFreshIfAsked()
+	}
 	if err != nil {
 		return err
 	}
@@ -56,6 +60,14 @@ func (s *server) events(c *call) error {
 	}
 	c.restsOn(time.Since(page.AsOf))
 	return c.reply(eventsAnswer{c.visible(page.Events), page.Next(), page.More, c.stale()})
+}
+
+// awaitFreshIfAsked spares any other request the question of how stale the site is, since a page says that itself.
+func (c *call) awaitFreshIfAsked() error {
+	if q := c.query(); !q.flag("fresh") {
+		return q.err
+	}
+	return c.markAsOfNow(true)
 }
 
 // visible is asked just before events are written, since a wall may have come after they were read.

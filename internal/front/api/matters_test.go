@@ -44,6 +44,7 @@ func TestARestrictedMatterReachesNoOutsiderByAnyRoute(t *testing.T) {
 	}
 	f.write(n, "open", "Anyone may read this.")
 	f.definitely(n, f.admin, "PUT /v1/matters/zzq", `{"title":"zztitle"}`, 200)
+	since := eventCursor.FindString(f.definitely(n, f.admin, "GET /v1/events", "", 200).body)
 	watched, versions := map[string]*atomic.Bool{}, map[string]string{}
 	for _, doc := range hidden {
 		path, version := "/v1/docs/"+doc, f.write(n, doc, "zzwords")
@@ -65,15 +66,15 @@ func TestARestrictedMatterReachesNoOutsiderByAnyRoute(t *testing.T) {
 		f.definitely(n, ann, "POST /v1/docs/"+doc+"/edits", editBy("ann", versions[doc], 0, 0, secret), 200)
 		f.eventually("the team's watch has the words", seen.Load)
 	}
-	for _, request := range []string{"GET /v1/docs", "GET /v1/matters", "GET /v1/pool/spend?matter=zzq&by=doc,matter"} {
-		if a := f.definitely(n, ann, request, "", 200); strings.Count(a.body, "zz") < 2 {
+	for _, request := range []string{"GET /v1/docs", "GET /v1/matters", "GET /v1/pool/spend?matter=zzq&by=doc,matter", "GET /v1/events?after=" + since} {
+		if a := f.definitely(n, ann, request, "", 200); strings.Count(f.withoutCursors(a.body), "zz") < 2 {
 			t.Errorf("the team gets %s for %s", a.body, request)
 		}
 	}
 
 	var asking sync.WaitGroup
 	for name, who := range outsiders {
-		asking.Go(func() { f.askEveryRoute(name, who, hidden) })
+		asking.Go(func() { f.askEveryRoute(name, who, hidden, since) })
 	}
 	asking.Wait()
 	for watch, delivered := range watched {
@@ -92,13 +93,16 @@ func TestARestrictedMatterReachesNoOutsiderByAnyRoute(t *testing.T) {
 	}
 }
 
-func (f *firm) askEveryRoute(name, who string, hidden []string) {
+// askEveryRoute is given a cursor from before the matter had documents.
+func (f *firm) askEveryRoute(name, who string, hidden []string, since string) {
 	ask := func(request, body string) (a answer) {
 		f.eventually("an answer to "+request, func() bool {
 			a = f.once(f.Nodes[len(request)%len(f.Nodes)], who, request, body)
 			return a.StatusCode != 0 && a.StatusCode != 503
 		})
-		a.body = eventCursor.ReplaceAllString(a.body, "")
+		if strings.HasPrefix(request, "GET /v1/events") {
+			a.body = f.withoutCursors(a.body)
+		}
 		return a
 	}
 	has := func(pattern string, parts []string) bool {
@@ -136,10 +140,15 @@ func (f *firm) askEveryRoute(name, who string, hidden []string) {
 	if matter := ask("GET /v1/matters/zzq", ""); !strings.Contains(batch.body, `"status":403`) || (matter.StatusCode == 200) != (name == "root") {
 		f.Errorf("%s gets %s for a batch, and %s for the matter", name, batch.body, matter.body)
 	}
-	f.askEveryTool(name, who)
+	for _, query := range []string{"", "&matter=zzq", "&to=me&team=me"} {
+		if a := ask("GET /v1/events?fresh=true&after="+since+query, ""); a.StatusCode != 200 || strings.Contains(a.body, "zz") {
+			f.Errorf("the events%s of %s: %d %.300s", query, name, a.StatusCode, a.body)
+		}
+	}
+	f.askEveryTool(name, who, since)
 }
 
-func (f *firm) askEveryTool(name, who string) {
+func (f *firm) askEveryTool(name, who, since string) {
 	call := func(body string) string {
 		request := f.get(f.Nodes[0], who, "/mcp")
 		request.Method, request.Body = "POST", io.NopCloser(strings.NewReader(body))
@@ -154,7 +163,10 @@ func (f *firm) askEveryTool(name, who string) {
 		}
 		defer response.Body.Close()
 		answer, _ := io.ReadAll(response.Body)
-		return eventCursor.ReplaceAllString(string(answer), "")
+		if strings.Contains(body, `"name":"events"`) {
+			return f.withoutCursors(string(answer))
+		}
+		return string(answer)
 	}
 	tools, refusals := toolNames.FindAllStringSubmatch(call(`{"jsonrpc":"2.0","id":1,"method":"tools/list"}`), -1), 0
 	for _, tool := range tools {
@@ -168,13 +180,28 @@ func (f *firm) askEveryTool(name, who string) {
 			}
 		}
 	}
+	if answer := call(toolCall("events", fmt.Sprintf(`{"after":%q}`, since))); strings.Contains(answer, "zz") || !strings.Contains(answer, `"events":[]`) {
+		f.Errorf("the tool events, by %s: %.300s", name, answer)
+	}
 	if refusals == 0 {
 		f.Errorf("none of %d tools refused %s, so they were hardly tried", len(tools), name)
 	}
 }
 
-// eventCursor is encrypted, and so long that it often has any two letters by chance. check/following tests that it shows nothing.
 var eventCursor = regexp.MustCompile(`A[\w-]{1000}[\w-]{931}`)
+
+// withoutCursors searches those of events for whole names, since they are so long that they often have any two letters by chance.
+func (f *firm) withoutCursors(body string) string {
+	return eventCursor.ReplaceAllStringFunc(body, func(cursor string) string {
+		decoded, _ := base64.RawURLEncoding.DecodeString(cursor)
+		for _, name := range []string{"zzq.lease", "zzletter", "zztitle", "zzclient", "zzwords"} {
+			if strings.Contains(cursor+string(decoded), name) {
+				f.Errorf("a cursor has %s", name)
+			}
+		}
+		return ""
+	})
+}
 
 // cursorIn decodes a page's next.
 func cursorIn(body string) string {
