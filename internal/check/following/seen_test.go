@@ -1,12 +1,14 @@
 package following
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"net/http"
 	"strings"
 	"testing"
 
+	"quillmesh.dev/quillmesh/client"
 	"quillmesh.dev/quillmesh/internal/identity/auth"
 	"quillmesh.dev/quillmesh/internal/lab"
 	"quillmesh.dev/quillmesh/internal/lab/labtest"
@@ -113,4 +115,31 @@ func TestPlacesThatWereSetOnRivalVersionsAreJoined(t *testing.T) {
 	if place, newest := r.ok(c, "", "GET"+path+"/seen?author=Ann&fresh=true", "").Version, r.ok(c, "", "GET"+path+"?fresh=true", "").Version; place != newest {
 		t.Errorf("the place is %s, and the two edits make %s", place, newest)
 	}
+}
+
+func TestTheGoClientKeepsAPlaceThroughTheLossOfItsNode(t *testing.T) {
+	t.Parallel()
+	r := start(t, lab.Config{})
+	r.create(r.Nodes[0], "lease")
+	first := r.ok(r.Nodes[0], "", "GET /v1/docs/lease", "").Version
+	_, second := r.write(r.Nodes[0], "lease", "/edits", someWords)
+	c, err := client.New(client.Config{URLs: r.Nodes.URLs()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	expect := func(version, author, want string) {
+		t.Helper()
+		if place, err := c.MarkSeen(t.Context(), "lease", version, author); cmp.Or(client.Code(err), place) != want {
+			t.Errorf("%q by %q gives %q and %v, and should give %q", version, author, place, err, want)
+		}
+	}
+	expect("", "ann", "")
+	expect(first, "", "bad_request")
+	expect("forged", "ann", "bad_request")
+	expect(second.Version, "ann", second.Version)
+	r.Nodes[0].Kill()
+	expect("", "ann", second.Version)
+	expect(first, "ann", second.Version)
+	expect(first, "bob", first)
 }
