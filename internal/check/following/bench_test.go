@@ -1,10 +1,12 @@
 package following
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"flag"
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
 	"sync"
@@ -167,4 +169,50 @@ func BenchmarkManyFollowers(b *testing.B) {
 	}
 	b.ReportMetric((after.CPU-before.CPU).Seconds()/lasts.Seconds(), "cores/node")
 	b.ReportMetric(float64(after.Resident>>20), "MB/node")
+}
+
+// Streams without a filter, all at the node that takes the edits. Their bytes are counted, and not parsed.
+func BenchmarkEditsBesideUnfilteredFollowers(b *testing.B) {
+	const lasts, docs = 10 * time.Second, 1000
+	c := labtest.Start(b, lab.Config{Secure: true, Delays: &lab.Delays{}})
+	ctx, stop := context.WithCancel(b.Context())
+	defer stop()
+	writer, bases, edits := connect(b, c, 0, "editor", auth.Editor, nil), make([]string, docs), *benchRate*int(lasts.Seconds())
+	inParallel(b, docs, 50, func(i int) (err error) {
+		bases[i], err = writer.Create(ctx, fmt.Sprint("m.doc-", i))
+		return err
+	})
+	var told lineCounter
+	streams := &http.Client{Transport: &http.Transport{TLSClientConfig: c.TLS}}
+	inParallel(b, *benchFollowers, 20, func(i int) error {
+		request, _ := http.NewRequestWithContext(ctx, http.MethodGet, c.Nodes[0].URL+"/v1/events", nil)
+		request.Header = http.Header{"Accept": {"text/event-stream"}, "Authorization": {"Bearer " + c.Credential(fmt.Sprint("lawyer", i), auth.Reader)}}
+		response, err := streams.Do(request)
+		if err == nil {
+			go io.Copy(&told, response.Body)
+		}
+		return err
+	})
+	before, _ := c.Nodes[0].Usage()
+	began, delays := time.Now(), make([]time.Duration, edits)
+	inParallel(b, edits, edits, func(i int) error {
+		due := began.Add(lasts * time.Duration(i) / time.Duration(edits))
+		time.Sleep(time.Until(due))
+		_, err := writer.Edit(ctx, fmt.Sprint("m.doc-", i%docs), client.Edit{Base: bases[i%docs], Patches: oneWord})
+		delays[i] = time.Since(due)
+		return err
+	})
+	after, _ := c.Nodes[0].Usage()
+	slices.Sort(delays)
+	b.ReportMetric(float64(delays[edits/2].Milliseconds()), "p50-ms")
+	b.ReportMetric(float64(delays[edits*99/100].Milliseconds()), "p99-ms")
+	b.ReportMetric(float64(told.Load()/3)/time.Since(began).Seconds(), "events/s")
+	b.ReportMetric((after.CPU-before.CPU).Seconds()/time.Since(began).Seconds(), "cores/node")
+}
+
+type lineCounter struct{ atomic.Int64 }
+
+func (c *lineCounter) Write(data []byte) (int, error) {
+	c.Add(int64(bytes.Count(data, []byte("\n"))))
+	return len(data), nil
 }

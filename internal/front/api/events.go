@@ -3,12 +3,11 @@ package api
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
 	"time"
-
-	"github.com/go-json-experiment/json"
 
 	"quillmesh.dev/quillmesh/internal/core/change"
 	"quillmesh.dev/quillmesh/internal/front/conns"
@@ -140,6 +139,8 @@ const (
 	cursorEvery = time.Second
 	// eventsPerWrite bounds what waits for a slow client after its rights were checked.
 	eventsPerWrite = 64
+	// usualEventBytes is as it is written.
+	usualEventBytes = 128
 )
 
 func (s *server) streamEvents(c *call, query follow.Query) error {
@@ -188,13 +189,9 @@ type eventStream struct {
 	statusDue time.Time // sooner than usual, if events have gone without a cursor
 }
 
-type eventStatus struct {
-	Stale bool `json:"stale"`
-}
-
 // send writes a page's events, with its cursor on the last if one is due.
 func (s *eventStream) send(page follow.Page, withStatus bool) error {
-	var data []byte
+	data := make([]byte, 0, min(len(page.Events), eventsPerWrite)*usualEventBytes)
 	for events := range slices.Chunk(page.Events, eventsPerWrite) {
 		if events = s.call.visible(events); len(events) > 0 && len(data) > 0 {
 			if _, err := s.out.Write(data); err != nil {
@@ -203,7 +200,7 @@ func (s *eventStream) send(page follow.Page, withStatus bool) error {
 			data = data[:0]
 		}
 		for _, e := range events {
-			data = appendEvent(data, e.Kind, e)
+			data = appendEvent(data, e)
 		}
 	}
 	if len(data) == 0 && !withStatus {
@@ -211,7 +208,7 @@ func (s *eventStream) send(page follow.Page, withStatus bool) error {
 	}
 	now := time.Now()
 	if withStatus = withStatus || now.Sub(s.statusAt) >= statusEvery; withStatus {
-		data, s.statusAt = appendEvent(data, "status", eventStatus{stalenessOf(now.Sub(page.AsOf)).Stale}), now
+		data, s.statusAt = fmt.Appendf(data, "event: status\ndata: {\"stale\":%t}\n\n", stalenessOf(now.Sub(page.AsOf)).Stale), now
 	}
 	if s.statusDue = s.cursorAt.Add(cursorEvery); withStatus || now.After(s.statusDue) {
 		data = append(append(append(data[:len(data)-1], "id: "...), page.Next()...), "\n\n"...)
@@ -223,7 +220,13 @@ func (s *eventStream) send(page follow.Page, withStatus bool) error {
 	return http.NewResponseController(s.out.w).Flush()
 }
 
-func appendEvent(to []byte, name string, data any) []byte {
-	encoded, _ := json.Marshal(data) // Our own plain types.
-	return append(append(append(append(append(to, "event: "...), name...), "\ndata: "...), encoded...), "\n\n"...)
+// appendEvent writes the JSON by hand, since every stream does so for itself. No kind, name or version has a character to escape.
+func appendEvent(to []byte, e follow.Event) []byte {
+	to = append(append(append(append(to, "event: "...), e.Kind...), "\ndata: {\"kind\":\""...), e.Kind...)
+	for _, field := range [...][2]string{{`","doc":"`, e.Doc}, {`","matter":"`, e.Matter}, {`","version":"`, e.Version}} {
+		if field[1] != "" {
+			to = append(append(to, field[0]...), field[1]...)
+		}
+	}
+	return append(to, "\"}\n\n"...)
 }

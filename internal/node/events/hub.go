@@ -225,6 +225,12 @@ func (f *Follower) Take(read func(after *Cursor, limit int) (Page, error)) (page
 	return page, nil
 }
 
+// PutOff stands in for a Take that there is no time for. Its page is empty and stale, and the follower is woken again.
+func (f *Follower) PutOff() Page {
+	f.signal()
+	return Page{Next: f.cursor}
+}
+
 // takeBatches gives those that may have something for the follower, and the end of the page that they make.
 func (f *Follower) takeBatches() (batches []*batch, end Page, isLed bool) {
 	h := f.hub

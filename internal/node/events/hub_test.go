@@ -200,3 +200,25 @@ func TestACursorOpensOnlyWholeAndInItsOwnCluster(t *testing.T) {
 		}
 	}
 }
+
+func TestAFollowerThatIsPutOffIsWokenAgainAndKeepsItsPlace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newShards()
+		reader := NewReader(t.Context(), s.ask)
+		start, _ := reader.Now(t.Context())
+		f := NewHub(reader, topicOf).Follow(start.Next, []Topic{"a"}, Filter{Kinds: change.Told})
+		defer f.Close()
+		synctest.Wait()
+		<-f.Wake()
+		f.Take(nil)
+		s.edit("a1", 0)
+		<-f.Wake()
+		if page := f.PutOff(); *page.Next != *start.Next || !page.AsOf.IsZero() {
+			t.Errorf("its cursor has moved, or it is fresh as of %v", page.AsOf)
+		}
+		<-f.Wake()
+		if page, _ := f.Take(nil); len(page.Changes) != 1 {
+			t.Errorf("it then gets %d changes", len(page.Changes))
+		}
+	})
+}

@@ -32,6 +32,7 @@ type Page struct {
 
 func (o *Ops) pageOf(found events.Page) Page {
 	page := Page{Next: func() string { return o.reader.Seal(found.Next) }, More: found.More, AsOf: found.AsOf}
+	page.Events = make([]Event, 0, len(found.Changes))
 	if found.Reset {
 		page.Events = append(page.Events, Event{Kind: Reset})
 	}
@@ -74,7 +75,15 @@ type stream struct {
 	*events.Follower
 	ops   *Ops
 	query Query
+	// isHeavy says that its last page was large. Many such streams can want more than all the node's cores, so they give way to edits.
+	isHeavy bool
 }
+
+const (
+	heavyPage = 16
+	// givesWayFor leaves time for a page. A stream that waits longer is put off, so that it can still send its statuses.
+	givesWayFor = 2 * time.Second
+)
 
 func (o *Ops) stream(ctx context.Context, q Query) (Stream, error) {
 	start, err := o.start(ctx, &q)
@@ -87,10 +96,19 @@ func (o *Ops) stream(ctx context.Context, q Query) (Stream, error) {
 }
 
 func (s *stream) Take(ctx context.Context) (Page, error) {
+	due := time.Now().Add(dispatch.AnswerWithin)
+	if s.isHeavy {
+		waiting, cancel := context.WithTimeout(ctx, givesWayFor)
+		defer cancel()
+		if err := s.ops.heavy.Pass(waiting, s.query.Caller); err != nil {
+			return s.ops.pageOf(s.PutOff()), err
+		}
+	}
 	found, err := s.Follower.Take(func(after *events.Cursor, limit int) (events.Page, error) {
-		ctx, cancel := context.WithTimeout(ctx, dispatch.AnswerWithin)
+		ctx, cancel := context.WithDeadline(ctx, due)
 		defer cancel()
 		return s.ops.readInSlot(ctx, &s.query, after, limit)
 	})
+	s.isHeavy = len(found.Changes) >= heavyPage || found.More
 	return s.ops.pageOf(found), err
 }

@@ -26,6 +26,7 @@ type Ops struct {
 	reader *events.Reader
 	hub    *events.Hub
 	pages  *slots.PerCaller
+	heavy  slots.Turnstile // for streams with many events
 }
 
 // pagesAtOnce is for each name. Every shard works on a page, ahead of the edits that come meanwhile.
@@ -33,7 +34,7 @@ const pagesAtOnce = 4
 
 // New attaches the part to a node that is starting.
 func New(n *node.Runtime) *Ops {
-	o := &Ops{node: n, pages: slots.NewPerCaller(pagesAtOnce)}
+	o := &Ops{node: n, pages: slots.NewPerCaller(pagesAtOnce), heavy: slots.NewTurnstile()}
 	o.reader = events.NewReader(n.Life(), o.ask)
 	o.hub = events.NewHub(o.reader, o.topicsOf)
 	n.Attach(o)
