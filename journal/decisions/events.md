@@ -79,6 +79,6 @@ Two streams shared each connection, and all 30,000 took 14 s to connect.
 
 ## What is left
 
-- A stream with no matter, mention or team looks at every change. Only the bounds on connections limit how many there are.
-- A host that hangs holds up its node's hub for all shards, for as long as a call to it may take.
+- A stream with no matter, mention or team looks at every change. Only the bounds on connections limit how many there are, but [they give way to edits](../measurements/check-of-events.md).
+- A host that hangs holds up its node's hub for all shards, until it is passed over. That took 0.7 s for a paused node.
 - An old cursor with `matter` reads the record of every document that changed. The filter could go to the hosts.
