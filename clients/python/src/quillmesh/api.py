@@ -1926,11 +1926,12 @@ class Calls(ABC):
         to: str | None = None,
         team: str | None = None,
         author: str | None = None,
+        fresh: bool | None = None,
     ) -> EventsAnswer:
         """Say what has changed in any document since a cursor; a stream if the request accepts text/event-stream."""
         return cast(EventsAnswer, self._call(
             "GET", "/v1/events", {},
-            query={"after": after, "limit": limit, "kinds": kinds, "matter": matter, "to": to, "team": team, "author": author},
+            query={"after": after, "limit": limit, "kinds": kinds, "matter": matter, "to": to, "team": team, "author": author, "fresh": fresh},
             body={},
         ))
 
