@@ -42,6 +42,22 @@ type formatAnswer struct {
 	Knows []string // the other nodes, since their lists may differ
 }
 
+var errFormatUnknown = problem.New(problem.Recovering, "this node has just started, and cannot yet tell which format is on: send the request again, to any site")
+
+// Require refuses a request that needs a feature which is off. A blank disk has the base format whatever the cluster has,
+// so the refusal is final only from a node that has heard another site, and has caught up.
+func (n *Runtime) Require(feature wire.Feature) *problem.Error {
+	if n.Format().Has(feature) {
+		return nil
+	}
+	isSure := n.replicas.Ready() && slices.ContainsFunc(n.directory.Peers(), func(p *directory.Peer) bool { return p.Site != n.site && p.HasAnswered() })
+	off := n.Format().Require(feature) // after that, since an answer turns its sender's format on
+	if off != nil && !isSure {
+		return errFormatUnknown
+	}
+	return off
+}
+
 // TurnOnFormat has the whole cluster write a format from now on. It returns once every node has that on its disk.
 func (n *Node) TurnOnFormat(ctx context.Context, format int) error {
 	if on := int(n.Format()); format < on {

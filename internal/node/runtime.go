@@ -61,7 +61,7 @@ func (n *Runtime) Life() context.Context { return n.life }
 // Go runs work that must end with Life. The node waits for it before it closes its disk.
 func (n *Runtime) Go(work func()) { n.workers.Go(work) }
 
-// Format is the one that is on at this node. An operation that stores anything newer than the base must Require it.
+// Format is the one that is on at this node. An operation that stores anything newer than the base must call Require.
 func (n *Runtime) Format() wire.Format { return n.format.On() }
 
 // Secure reports whether clients need credentials.

@@ -11,6 +11,7 @@ It held [events](../decisions/events.md) to the contract with its own requests, 
 | a full disk left `forward` with 512 bytes of its cursor, so it could never go on. A kill between two calls would leave none | the file was truncated and written in place, up to once a second | `durable.Swap` |
 | the example agent renamed its new cursor file into place even if the write had failed | `errors.Join` evaluates both its arguments | it stops at the first error |
 | that agent answered every mention with an error while its first node was down, and passed over a mention on a 401 | | it tries each node, and stops on a 401 |
+| a node with a blank disk answered 409 `format_off` until it heard another site. That is final, so it ended a follower, `forward` included | a blank store has format 12. Found once in four runs of the test of places under faults | `node.Require` gives 503 until the node can tell. Matters, mentions and `Quillmesh-For` had the same fault |
 | streams with no filter starved edits | below | they give way |
 
 ## Many streams with no filter

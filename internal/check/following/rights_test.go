@@ -2,6 +2,7 @@ package following
 
 import (
 	"cmp"
+	"errors"
 	"net/http"
 	"testing"
 
@@ -81,4 +82,27 @@ func TestAFreshPageHasAllThatWasAcknowledgedAnywhere(t *testing.T) {
 	r.Want(http.StatusServiceUnavailable, r.Once(c, "", "GET /v1/events?fresh=true&after="+cursor, ""))
 	r.Heal()
 	r.expect("a fresh page", r.page(c, "", "fresh=true&after="+cursor).Events, "created lease")
+}
+
+// A client gives up on a 4xx.
+func TestABlankNodeThatHearsNobodyDoesNotSayThatTheFormatIsOff(t *testing.T) {
+	t.Parallel()
+	r := start(t, lab.Config{})
+	c := r.Nodes[2]
+	version := r.ok(c, "", "PUT /v1/docs/lease", "").Version
+	r.Isolate(lab.Group{c}, lab.Silent)
+	if err := errors.Join(c.Wipe(), c.Start()); err != nil {
+		t.Fatal(err)
+	}
+	r.Eventually("its disk is open", func() bool { return r.Once(c, "", "GET /v1/me", "").Status == http.StatusOK })
+	for request, body := range map[string]string{
+		"GET /v1/events":                     "",
+		"PUT /v1/docs/lease/seen?author=ann": `{"version":"` + version + `"}`,
+		"POST /v1/docs/lease/comments":       `{"id":"w:1","base":"` + version + `","from":0,"to":0,"text":"Why?","mentions":["ann"]}`,
+		"PUT /v1/matters/acme":               `{"title":"Acme"}`,
+	} {
+		if reply := r.Once(c, "", request, body); reply.Status != http.StatusServiceUnavailable {
+			t.Errorf("%s gets %v", request, reply)
+		}
+	}
 }

@@ -330,6 +330,8 @@ type fakePolicy struct{ *fakeNode }
 
 func (n *fakeNode) Format() wire.Format { return wire.NewestFormat }
 
+func (n *fakeNode) Require(wire.Feature) *problem.Error { return nil }
+
 func (n *fakeNode) Policy() Policy { return fakePolicy{n} }
 
 func (l fakePolicy) Revoke(ctx context.Context, r auth.Revocation) (seen bool, err error) {

@@ -78,7 +78,7 @@ func (s *server) matterIn(c *call) (id string, err error) {
 }
 
 func (s *server) requireMatters() error {
-	if off := s.node.Format().Require(wire.Matters); off != nil {
+	if off := s.node.Require(wire.Matters); off != nil {
 		return off
 	}
 	return nil
@@ -169,6 +169,9 @@ func (s *server) setMatter(c *call) error {
 		return err
 	}
 	c.detail = describeMatter(id, m)
+	if err := s.requireMatters(); err != nil {
+		return err
+	}
 	outcome, err := c.changePolicySetting(access.Setting{Key: access.Key{Kind: access.OfMatter, Name: id}, Matter: m})
 	if err != nil {
 		return err

@@ -71,7 +71,7 @@ func (s *server) onBehalfOf(c *call) (string, error) {
 	if len(names) > 1 || len(name) > maxFor || !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl) {
 		return "", problem.New(problem.BadRequest, "%s must be given once, as a name of up to %d bytes of UTF-8", forParameter.name, maxFor)
 	}
-	if off := s.node.Format().Require(wire.ChargeDetails); name != "" && off != nil {
+	if off := s.node.Require(wire.ChargeDetails); name != "" && off != nil {
 		return "", off
 	}
 	return name, nil

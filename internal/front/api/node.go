@@ -6,6 +6,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/node/memory"
+	"quillmesh.dev/quillmesh/internal/problem"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
@@ -20,6 +21,7 @@ type Node interface {
 	Starved() bool
 	Period() time.Duration
 	Format() wire.Format
+	Require(wire.Feature) *problem.Error
 	Status(ctx context.Context) node.Status
 	Owner(doc string) node.Owner
 

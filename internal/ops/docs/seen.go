@@ -13,7 +13,7 @@ type Seen = replica.Seen
 
 // seen checks the format at the node that took the request, since a host of the last release would not know the call.
 func (o *Ops) seen(ctx context.Context, q Seen) (version string, err error) {
-	if why := o.node.Format().Require(wire.Visits); why != nil {
+	if why := o.node.Require(wire.Visits); why != nil {
 		return "", why
 	}
 	return methodSeen.Read(ctx, o.node, q.Doc, q) // A second copy changes nothing more.

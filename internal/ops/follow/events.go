@@ -44,7 +44,7 @@ func (o *Ops) pageOf(found events.Page) Page {
 
 // start gives an empty page that ends where a query begins.
 func (o *Ops) start(ctx context.Context, q *Query) (events.Page, error) {
-	if why := o.node.Format().Require(wire.Events); why != nil {
+	if why := o.node.Require(wire.Events); why != nil {
 		return events.Page{}, why
 	}
 	if q.After == "" {

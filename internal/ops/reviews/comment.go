@@ -49,7 +49,7 @@ var (
 
 // comment checks the format at the node that took the request, since a host of the last release would drop the mentions.
 func (o *Ops) comment(ctx context.Context, c Comment) (docs.Ack, error) {
-	if why := o.node.Format().Require(wire.Events); why != nil && len(c.Mentions) > 0 {
+	if why := o.node.Require(wire.Events); why != nil && len(c.Mentions) > 0 {
 		return docs.Ack{}, why
 	}
 	return methodComment.On(ctx, o.node, c.Doc, c)
