@@ -9,6 +9,7 @@ Each is a record of one build. The fixes that it led to stand, but its figures a
 ## Disks, links and nodes
 
 - [The tail on separate machines, and Firm](tail-and-firm.md): Peak against a bare relay, Firm after the rebuild, what limits one document, and what would break first at 100 and 1,000 nodes.
+- [Firm's tail on one machine, and Day](firms-tail-on-one-machine.md): 25,000 edits/s with several workers, five settings that did not help, and the time of each of Day's requests.
 
 ## Speed
 
@@ -63,3 +64,5 @@ Each is a record of one build. The fixes that it led to stand, but its figures a
 - [Peak after the fixes](peak-after-the-gate.md): real legal prose, every answer checked, and no cost that shows.
 - [Input methods and raced cuts](check-of-input-methods.md): composed words that a click lost, and corrections that moved the cursor.
 - [Events and places](check-of-events.md): ignored filters, a cursor that a full disk destroyed, and streams that starved edits.
+- [The crew, the store and the links](check-of-the-crew-and-the-store.md): a scrub of many documents that would have taken an hour, and a stall that passed for a flood.
+- [Matters](check-of-matters.md): no leak, but lists that timed out, and charges under the wrong matter.
