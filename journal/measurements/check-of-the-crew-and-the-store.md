@@ -48,3 +48,9 @@ On the thin line they were 1.1, 0.8 and 1.2 s before, and are 0.8, 0.9 and 1.1 s
   Those who read got every edit once and in order. The stalled ones got the same, or one difference. Nobody got a word from after being shut out.
 - **Moves.** With loads counted fifty times over, so that shards moved by their work, nine nodes went through eight faults in `verify`. Every promise held. The handicap, and a fall of the load, were not run.
 - **The store's memory.** With memtables of 16 MB its logs took 43 MB of disk, against 7. The slowest of 15 opens took 1.8 s against 1.7, which is this disk's noise. No small disk was filled.
+
+## Left open
+
+**Starved node groups did not settle.** Six nodes ran `verify --seed 926484345 --nodes 2 --faults drain,kill,empty-disk,stop,clock` under the detector, with less than a core each and 4 MB for texts.
+Shards went on moving between neighbours for minutes after the load had ended, with some 150 log lines of it a minute. We stopped the run after five and a half minutes, so its answers were not judged. There was no race.
+The load was too light for placing by work. It looks like [the failure of a starved machine](../decisions/as-few-threads.md#the-failure-that-was-left-open), but we did not try an older build.
