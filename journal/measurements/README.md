@@ -68,3 +68,5 @@ Each is a record of one build. The fixes that it led to stand, but its figures a
 - [Events and places](check-of-events.md): ignored filters, a cursor that a full disk destroyed, and streams that starved edits.
 - [The crew, the store and the links](check-of-the-crew-and-the-store.md): a scrub of many documents that would have taken an hour, and a stall that passed for a flood.
 - [Matters](check-of-matters.md): no leak, but lists that timed out, and charges under the wrong matter.
+- [Matters](check-of-matters.md): no leak, but lists that timed out, and charges under the wrong matter.
+- [The crew, the store and the links](check-of-the-crew-and-the-store.md): a scrub of many documents that would have taken an hour, and a stall that passed for a flood.
