@@ -83,7 +83,7 @@ func (w *Writer) commit() error {
 	return w.store.Disk.Commit(batch)
 }
 
-// Finish commits the last chunks, and returns them all.
+// Finish commits the last chunks, and returns them all. It may be repeated.
 func (w *Writer) Finish() ([]Ref, error) {
 	err := w.cut()
 	if err == nil && w.batchBytes > 0 {

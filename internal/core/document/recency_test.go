@@ -306,3 +306,43 @@ func TestShelvedWordsLeaveTheDiskWithTheirVersions(t *testing.T) {
 		t.Errorf("the watermark is %v of %v, and the disk has the old versions: %v", d.Watermark(), d.version, kept)
 	}
 }
+
+// slowDisk does something before each commit, as the replica does while a job waits for the disk.
+type slowDisk struct {
+	kv.Disk
+	meanwhile func()
+}
+
+func (d slowDisk) Commit(batch kv.Batch) error {
+	d.meanwhile()
+	return d.Disk.Commit(batch)
+}
+
+func TestOldVersionsCanBeReadWhileTheirImageIsOnItsWayToTheDisk(t *testing.T) {
+	t.Parallel()
+	r := newSteadyRig(t, 3, 3*steadyMemory, 2*time.Minute)
+	doc := r.docs[0]
+	r.round()
+	d := r.Get(doc)
+	old, want := d.version, r.read(doc)
+	r.rounds(30)
+	reads := 0
+	r.tables.Disk = slowDisk{r.tables.Disk, func() {
+		if !d.imaging || d.text == nil || !d.text.IsCold(old) {
+			return
+		}
+		reads++
+		var got string
+		err := Contain(func() error { got = d.text.Freeze().Text(old, 0, 1<<30); return nil })
+		if got != want {
+			t.Fatalf("the old version does not read as it did: %v", err)
+		}
+	}}
+	r.apply(doc, "last:1", text.Patch{Insert: "word"})
+	r.settle()
+	d.needsImage = true
+	r.activate(d)
+	if r.settle(); reads == 0 {
+		t.Error("no image was written")
+	}
+}

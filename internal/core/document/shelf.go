@@ -36,3 +36,8 @@ func (s shelf) Put(data []byte) (text.Chunk, error) {
 	ref, err := s.image.Put(data)
 	return imageChunk{s.chunks, chunk.ID{Doc: s.doc, Ref: ref}}, err
 }
+
+func (s shelf) Close() error {
+	_, err := s.image.Finish()
+	return err
+}

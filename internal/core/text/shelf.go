@@ -21,8 +21,9 @@ type Chunk interface {
 }
 
 // Shelf takes an image. It may cut what it is given by Write wherever it likes.
+// Its chunks need not be readable until Close has returned.
 type Shelf interface {
-	io.Writer
+	io.WriteCloser
 	// ChunkBytes is the most that Put takes.
 	ChunkBytes() int
 	// Put adds bytes as a chunk of their own.

@@ -40,6 +40,7 @@ type testDisk struct {
 }
 
 func (d *testDisk) ChunkBytes() int { return d.chunkBytes }
+func (d *testDisk) Close() error    { return nil }
 
 func (d *testDisk) Write(data []byte) (int, error) {
 	for some := range slices.Chunk(data, d.chunkBytes) {
