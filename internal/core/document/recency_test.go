@@ -165,6 +165,37 @@ func TestABaseThatHasJustLeftMemoryPushesNoTextOut(t *testing.T) {
 	}
 }
 
+func TestOldBasesInEveryDocumentAreDecodedOnceAndLeaveMemoryAgain(t *testing.T) {
+	t.Parallel()
+	for _, isLoaded := range []bool{true, false} {
+		const docs = 12
+		r := newSteadyRig(t, docs, docs*steadyMemory, 2*time.Minute)
+		r.rounds(4)
+		bases := mapped(r.docs, func(doc string) mesh.Vector { return r.Get(doc).version })
+		r.rounds(16)
+		for i, doc := range r.docs {
+			r.node.limit = docs * steadyMemory
+			r.read(doc)
+			r.node.limit = r.node.Used() * 9 / 8
+			d, e := r.Get(doc), r.edit(doc, "late:1", text.Patch{Insert: "late"})
+			weight := d.weight
+			if e.Base = bases[i]; !isLoaded {
+				r.unload(d)
+			}
+			r.Apply(d, e, nil, r)
+			if got := r.read(doc); !strings.Contains(got, "late") {
+				t.Fatalf("%s reads %.100q", doc, got)
+			}
+			if !d.text.IsCold(e.Base) || d.weight > weight*7/4 {
+				t.Errorf("loaded %v: %s weighs %d, and weighed %d", isLoaded, doc, d.weight, weight)
+			}
+			if d.manifest.ImageVersion != d.version {
+				t.Errorf("loaded %v: the next load of %s would decode its old versions again", isLoaded, doc)
+			}
+		}
+	}
+}
+
 // The law: a Set that shelves, saves, evicts and restarts at any moments gives the answers of one that keeps every version in memory.
 func TestShelvedVersionsGiveTheSameAnswers(t *testing.T) {
 	t.Parallel()
