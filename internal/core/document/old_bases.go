@@ -70,5 +70,6 @@ func (s *Set) dropOldBasesIfFull(d *Document) {
 	if r := &d.recent; s.now.Instant >= r.dropsFrom {
 		r.dropsFrom = s.now.Instant.Add(s.tuning.RecentTime)
 		d.text.DropOldVersions()
+		d.needOldBase(d.text.Version()) // That job then only purges, which is long work and takes memory of its own.
 	}
 }

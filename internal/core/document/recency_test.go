@@ -196,6 +196,27 @@ func TestOldBasesInEveryDocumentAreDecodedOnceAndLeaveMemoryAgain(t *testing.T) 
 	}
 }
 
+func TestATextComesBackAsLightAsItLeft(t *testing.T) {
+	t.Parallel()
+	r := newSteadyRig(t, 3, 3*steadyMemory, 2*time.Minute)
+	r.rounds(30)
+	d := r.Get(r.docs[0])
+	last := d.version
+	r.rounds(4)
+	d.needsImage = true
+	r.activate(d)
+	r.settle()
+	for range 7 { // Its versions leave memory after its last image.
+		r.pass(30 * time.Second)
+		r.read(d.name)
+	}
+	wasCold := d.text.IsCold(last)
+	r.unload(d)
+	if r.read(d.name); !wasCold || !d.text.IsCold(last) {
+		t.Errorf("a version was cold: %v, and after a load: %v", wasCold, d.text.IsCold(last))
+	}
+}
+
 // The law: a Set that shelves, saves, evicts and restarts at any moments gives the answers of one that keeps every version in memory.
 func TestShelvedVersionsGiveTheSameAnswers(t *testing.T) {
 	t.Parallel()
