@@ -60,7 +60,7 @@ A fifth of that load, with `--memory 256MiB`, ran for 14 minutes on four crowded
 Of that, 19 MB were the pool's draws, which get rows for each new writer and keep them for days. Slow answers also made more conflicts, whose scenes had 19 MB. An earlier run, at 430 MiB and twice the load, fell likewise, and was not profiled.
 With the cores nearly to itself, the last form took 3,000 edits/s in 400 documents at 430 MiB for ten minutes, with no refusal. Rounds of 15 s had 2,485 to 3,090 edits/s.
 Without shelving its 106 MB would have filled in under four minutes. The texts had 63 MB after two, and 92 at the end, so they had not levelled off: by itself, such a text gains conflicts for about 4,000 edits.
-The last form was not timed on the quiet machine. The whole load has five times the writers. So its draws should take over 200 MB in 30 minutes, and **that run has not been made.**
+The last form was not timed on the quiet machine. **The whole load has not been run for 30 minutes.** [An independent check](../measurements/check-of-shelved-versions.md) found that the draws stop at 16 MB a day, and that it is the conflicts which go on growing.
 
 ## Wrong guesses
 

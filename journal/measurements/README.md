@@ -65,3 +65,4 @@ Each is a record of one build. The fixes that it led to stand, but its figures a
 - [Input methods and raced cuts](check-of-input-methods.md): composed words that a click lost, and corrections that moved the cursor.
 - [The crew, the store and the links](check-of-the-crew-and-the-store.md): a scrub of many documents that would have taken an hour, and a stall that passed for a flood.
 - [Matters](check-of-matters.md): no leak, but lists that timed out, and charges under the wrong matter.
+- [Old versions on the disk](check-of-shelved-versions.md): chunks used before their commit, a crowd of old bases, and what grows.
