@@ -12,6 +12,7 @@ It tried [shelved versions](../decisions/shelved-versions.md) on four crowded co
 - **A text came back heavier than it left,** since its image was older than its last sweep. The lightest leave first, so that undid each sweep. A load now lets go of what the text had.
 
 **The last two fixes did not revive the stopped nodes.** Decoding left their profile, and the rate was 170 to 290 edits/s. By then late answers had made so many conflicts that the texts did not fit at all: [`taking-turns`](../../docs/known-issues/taking-turns.md).
+On a fresh cluster with 34 MB in use, the fixed build merged such a crowd of old bases within 9 s, and had its whole rate in the next round.
 
 ## What grows under steady work
 
@@ -32,6 +33,9 @@ The same load, with 30 new writers every 15 s. These are MB of one node's sample
 
 A build that shelves every version at once ran `check/blackbox`, with all its loads: formatting, comments, suggestions, conflicts, erasure and Word files. It had 19 faults, with a full backup under load and its restore.
 Every promise held, over 8,000 decodings, and none of those ran on the loop.
+With one node of 0.3.1, and ten faults that included damage and empty disks, the only difference was the new fields of the spend's rows.
+
+The busy cluster above was saved under load, killed and restored. All 450 old reads were as they had been, and the sites agreed on 50 documents' texts, conflicts, authors and histories.
 
 ## The changed tests
 
