@@ -2,7 +2,7 @@
 
 It tried [shelved versions](../decisions/shelved-versions.md) on four crowded cores, so its times are rough.
 
-## Found and fixed
+## Found
 
 - **A text used chunks that were not yet on the disk.** An image told its text of the new chunks when it had written the cold history, and committed them only at its end.
   An old read in between failed, and an old base had the text dropped and fetched from another site. The simulator cannot see this, since its jobs take no time. The text is now told after the commit.
@@ -12,7 +12,8 @@ It tried [shelved versions](../decisions/shelved-versions.md) on four crowded co
 - **A text came back heavier than it left,** since its image was older than its last sweep. The lightest leave first, so that undid each sweep. A load now lets go of what the text had.
 
 **The last two fixes did not revive the stopped nodes.** Decoding left their profile, and the rate was 170 to 290 edits/s. By then late answers had made so many conflicts that the texts did not fit at all: [`taking-turns`](../../docs/known-issues/taking-turns.md).
-On a fresh cluster with 34 MB in use, the fixed build merged such a crowd of old bases within 9 s, and had its whole rate in the next round.
+**Nor has a run shown that they prevent the stop.** On a fresh cluster with 34 MB in use, both builds came through such a crowd, once each, and had their whole rate in the next round.
+The fixed build took 8.8 s, with 772 edits/s in that round, and the earlier one 4.3 s, with 1,422: dropping at once costs an image, and often a second decoding. The first run, with 44 MB in use, has yet to be repeated.
 
 ## What grows under steady work
 
@@ -35,7 +36,7 @@ A build that shelves every version at once ran `check/blackbox`, with all its lo
 Every promise held, over 8,000 decodings, and none of those ran on the loop.
 With one node of 0.3.1, and ten faults that included damage and empty disks, the only difference was the new fields of the spend's rows.
 
-The busy cluster above was saved under load, killed and restored. All 450 old reads were as they had been, and the sites agreed on 50 documents' texts, conflicts, authors and histories.
+The busy cluster above was saved under load, killed and restored. All 450 old reads were as they had been, and the sites agreed on 50 documents' texts, conflicts, authors and histories. So did a site that was then wiped and refilled.
 
 ## The changed tests
 
