@@ -165,6 +165,58 @@ func TestABaseThatHasJustLeftMemoryPushesNoTextOut(t *testing.T) {
 	}
 }
 
+func TestOldBasesInEveryDocumentAreDecodedOnceAndLeaveMemoryAgain(t *testing.T) {
+	t.Parallel()
+	for _, isLoaded := range []bool{true, false} {
+		const docs = 12
+		r := newSteadyRig(t, docs, docs*steadyMemory, 2*time.Minute)
+		r.rounds(4)
+		bases := mapped(r.docs, func(doc string) mesh.Vector { return r.Get(doc).version })
+		r.rounds(16)
+		for i, doc := range r.docs {
+			r.node.limit = docs * steadyMemory
+			r.read(doc)
+			r.node.limit = r.node.Used() * 9 / 8
+			d, e := r.Get(doc), r.edit(doc, "late:1", text.Patch{Insert: "late"})
+			weight := d.weight
+			if e.Base = bases[i]; !isLoaded {
+				r.unload(d)
+			}
+			r.Apply(d, e, nil, r)
+			if got := r.read(doc); !strings.Contains(got, "late") {
+				t.Fatalf("%s reads %.100q", doc, got)
+			}
+			if !d.text.IsCold(e.Base) || d.weight > weight*7/4 {
+				t.Errorf("loaded %v: %s weighs %d, and weighed %d", isLoaded, doc, d.weight, weight)
+			}
+			if d.manifest.ImageVersion != d.version {
+				t.Errorf("loaded %v: the next load of %s would decode its old versions again", isLoaded, doc)
+			}
+		}
+	}
+}
+
+func TestATextComesBackAsLightAsItLeft(t *testing.T) {
+	t.Parallel()
+	r := newSteadyRig(t, 3, 3*steadyMemory, 2*time.Minute)
+	r.rounds(30)
+	d := r.Get(r.docs[0])
+	last := d.version
+	r.rounds(4)
+	d.needsImage = true
+	r.activate(d)
+	r.settle()
+	for range 7 { // Its versions leave memory after its last image.
+		r.pass(30 * time.Second)
+		r.read(d.name)
+	}
+	wasCold := d.text.IsCold(last)
+	r.unload(d)
+	if r.read(d.name); !wasCold || !d.text.IsCold(last) {
+		t.Errorf("a version was cold: %v, and after a load: %v", wasCold, d.text.IsCold(last))
+	}
+}
+
 // The law: a Set that shelves, saves, evicts and restarts at any moments gives the answers of one that keeps every version in memory.
 func TestShelvedVersionsGiveTheSameAnswers(t *testing.T) {
 	t.Parallel()
@@ -304,5 +356,45 @@ func TestShelvedWordsLeaveTheDiskWithTheirVersions(t *testing.T) {
 	})
 	if d.Watermark() != d.version || d.text.HasColdHistory() || kept {
 		t.Errorf("the watermark is %v of %v, and the disk has the old versions: %v", d.Watermark(), d.version, kept)
+	}
+}
+
+// slowDisk does something before each commit, as the replica does while a job waits for the disk.
+type slowDisk struct {
+	kv.Disk
+	meanwhile func()
+}
+
+func (d slowDisk) Commit(batch kv.Batch) error {
+	d.meanwhile()
+	return d.Disk.Commit(batch)
+}
+
+func TestOldVersionsCanBeReadWhileTheirImageIsOnItsWayToTheDisk(t *testing.T) {
+	t.Parallel()
+	r := newSteadyRig(t, 3, 3*steadyMemory, 2*time.Minute)
+	doc := r.docs[0]
+	r.round()
+	d := r.Get(doc)
+	old, want := d.version, r.read(doc)
+	r.rounds(30)
+	reads := 0
+	r.tables.Disk = slowDisk{r.tables.Disk, func() {
+		if !d.imaging || d.text == nil || !d.text.IsCold(old) {
+			return
+		}
+		reads++
+		var got string
+		err := Contain(func() error { got = d.text.Freeze().Text(old, 0, 1<<30); return nil })
+		if got != want {
+			t.Fatalf("the old version does not read as it did: %v", err)
+		}
+	}}
+	r.apply(doc, "last:1", text.Patch{Insert: "word"})
+	r.settle()
+	d.needsImage = true
+	r.activate(d)
+	if r.settle(); reads == 0 {
+		t.Error("no image was written")
 	}
 }
