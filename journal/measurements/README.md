@@ -64,3 +64,4 @@ Each is a record of one build. The fixes that it led to stand, but its figures a
 - [Peak after the fixes](peak-after-the-gate.md): real legal prose, every answer checked, and no cost that shows.
 - [Input methods and raced cuts](check-of-input-methods.md): composed words that a click lost, and corrections that moved the cursor.
 - [The crew, the store and the links](check-of-the-crew-and-the-store.md): a scrub of many documents that would have taken an hour, and a stall that passed for a flood.
+- [Redlines and six late fixes](check-of-redlines-and-late-fixes.md): the same changes as before, and a stall that can still pass for a flood.

@@ -218,3 +218,12 @@ func TestChangesAreThoseOfEarlierReleases(t *testing.T) {
 		t.Errorf("the changes have the checksum %s", got)
 	}
 }
+
+func TestPlainLettersEndAWordAsDecodedOnesDo(t *testing.T) {
+	for pair := range 1 << 16 {
+		s := string([]byte{'a', byte(pair >> 8), byte(pair), 'z', ' '})
+		if got, want := wordLength(s), strings.IndexFunc(s, endsWord); got != want {
+			t.Fatalf("%q begins with a word of %d bytes, not %d", s, want, got)
+		}
+	}
+}

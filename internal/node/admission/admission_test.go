@@ -323,7 +323,7 @@ func TestAFloodIsShedBeforeItsQueueStopsTheNode(t *testing.T) {
 	})
 }
 
-// A node that has just started, or has just been given a busy shard, has yet to learn its usual rate.
+// A node that has just started, or has been given its first shard, has yet to learn its usual rate.
 func TestAStallSoonAfterALoadBeginsIsNoFlood(t *testing.T) {
 	const rate = 24_000
 	for _, afterMS := range []time.Duration{0, 100, 400, 700} {
