@@ -67,6 +67,7 @@ Each is a record of one build. The fixes that it led to stand, but its figures a
 - [One busy document](check-of-one-busy-document.md): a rival that one site missed, an inquiry that outlived its truth, and overload with retries.
 - [Events and places](check-of-events.md): ignored filters, a cursor that a full disk destroyed, and streams that starved edits.
 - [The crew, the store and the links](check-of-the-crew-and-the-store.md): a scrub of many documents that would have taken an hour, and a stall that passed for a flood.
+- [Redlines and six late fixes](check-of-redlines-and-late-fixes.md): the same changes as before, and a stall that can still pass for a flood.
 - [Matters](check-of-matters.md): no leak, but lists that timed out, and charges under the wrong matter.
 - [Matters](check-of-matters.md): no leak, but lists that timed out, and charges under the wrong matter.
 - [The crew, the store and the links](check-of-the-crew-and-the-store.md): a scrub of many documents that would have taken an hour, and a stall that passed for a flood.
