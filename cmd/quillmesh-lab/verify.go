@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"crypto/tls"
 	"crypto/x509"
-	"debug/buildinfo"
 	"errors"
 	"fmt"
 	"io"
@@ -12,7 +11,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
-	"slices"
 	"strings"
 	"time"
 
@@ -110,9 +108,7 @@ func runVerify(cmd *cobra.Command, check verify.Check, lateOK bool) (err error) 
 		return err
 	}
 	check.Carrier = []string{self, "verify", "links"}
-	if build, err := buildinfo.ReadFile(check.Binary); err == nil {
-		check.DiskFaults = slices.ContainsFunc(build.Settings, func(s debug.BuildSetting) bool { return s.Key == "-tags" && strings.Contains(s.Value, "faults") })
-	}
+	check.DiskFaults = lab.HasDiskFaults(check.Binary)
 	if check.Dir == "" {
 		if check.Dir, err = os.MkdirTemp("", "quillmesh-verify-"); err != nil {
 			return err

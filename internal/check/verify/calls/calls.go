@@ -147,7 +147,7 @@ func (r *run) storms() *storm.Maker {
 	}
 	return &storm.Maker{
 		Cluster: r.cluster, Period: r.record.Period, Longest: r.Longest, Duration: r.Duration, Kinds: kinds, Patience: patience,
-		Now: func() record.Time { return time.Since(start) },
+		Now: func() record.Time { return time.Since(start) }, DiskFaults: lab.HasDiskFaults(r.Lab.Binary),
 		Backfilled: func(ctx context.Context, n *lab.Node) bool {
 			var status struct{ Backfilled bool }
 			return r.get(ctx, n, "/v1/cluster", &status) == nil && status.Backfilled

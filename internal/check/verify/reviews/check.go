@@ -149,7 +149,7 @@ func (r *run) load(ctx context.Context) {
 	if r.Longest > 0 {
 		maker := storm.Maker{
 			Cluster: r.cluster, Period: 24 * time.Hour, Longest: r.Longest, Duration: r.Duration, Kinds: r.Faults, Patience: patience,
-			Now: r.now, Backfilled: r.backfilled, Record: r.noteFault,
+			Now: r.now, Backfilled: r.backfilled, Record: r.noteFault, DiskFaults: lab.HasDiskFaults(r.Lab.Binary),
 		}
 		if len(maker.Kinds) == 0 {
 			maker.Kinds = Faults
