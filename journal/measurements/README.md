@@ -62,3 +62,4 @@ Each is a record of one build. The fixes that it led to stand, but its figures a
 - [Raced formatting](check-of-looks.md): checks that collapsed under load, and reverts.
 - [Peak after the fixes](peak-after-the-gate.md): real legal prose, every answer checked, and no cost that shows.
 - [Input methods and raced cuts](check-of-input-methods.md): composed words that a click lost, and corrections that moved the cursor.
+- [Silent nodes, slow disks and overrides](check-of-waits.md): a loss beside a retired site, an override wrongly called free, and backups that broke off.

@@ -111,3 +111,23 @@ func TestEditsGoOnBesideARetiredSiteAfterANodeOfEachOtherHasStopped(t *testing.T
 		}
 	}
 }
+
+// The hung node can neither attest the takeover nor be inherited from.
+func TestANeighbourTakesTheShardsOfAHungNodeBesideARetiredSite(t *testing.T) {
+	t.Parallel()
+	c, v, k, n := startFallible(t, lab.Config{Nodes: 2, Binary: labtest.Binary(t, "faults")})
+	docs := signedDocuments(t, v, 8)
+	awaitWholeCluster(t, c)
+	c.Site(n.Site).Kill()
+	awaitShards(t, lab.Group{v, k}, 2, n.Site)
+	must(t, c.Site(v.Site)[1].SetDisk("hung"))
+	eventually(t, "every shard at the neighbour", func() bool {
+		return !slices.ContainsFunc(wholeStatusOf(v).Shards, func(s node.ShardStatus) bool { return s.Node != v.Name || !s.Backfilled })
+	})
+	for _, doc := range docs {
+		appendWords(t, v, doc, " Sealed.")
+		if a := want(t, k, "GET /v1/docs/"+doc+"?fresh=true", "", "200"); a.Text != "Signed. Sealed." {
+			t.Errorf("%s is %q", doc, a.Text)
+		}
+	}
+}
