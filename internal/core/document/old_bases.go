@@ -58,18 +58,3 @@ func (s *Set) startDecoding(d *Document) {
 		}}
 	})
 }
-
-// dropOldBasesIfFull follows a merge or a load. The clients of a site that was away bring old bases for many documents at once.
-// If those texts stayed heavy they would push each other out, and each load would decode their old versions again, for as long as the work lasted.
-// So a text gets an image that has the edit, and its old versions go at once, unless that has lately proved too soon.
-func (s *Set) dropOldBasesIfFull(d *Document) {
-	if !d.text.TakeDecodedForEdit() || !s.isFullWith(d.text.Weight()+d.text.ColdWeight()-d.weight) {
-		return
-	}
-	d.needsImage = true
-	if r := &d.recent; s.now.Instant >= r.dropsFrom {
-		r.dropsFrom = s.now.Instant.Add(s.tuning.RecentTime)
-		d.text.DropOldVersions()
-		d.needOldBase(d.text.Version()) // That job then only purges, which is long work and takes memory of its own.
-	}
-}

@@ -22,8 +22,6 @@ type recency struct {
 	// Each use of a version that had been let go doubles the time for which this document keeps them.
 	misses   int
 	missedAt mesh.Instant
-
-	dropsFrom mesh.Instant // see dropOldBasesIfFull
 }
 
 const (
@@ -119,11 +117,8 @@ func (s *Set) isWorthShelving(t *text.Doc, leaving, staying uint64) bool {
 
 // worthFreeing is the least memory that pays for a sweep or an image, each of which reads the whole text. A full share is dearer than that time.
 func (s *Set) worthFreeing(t *text.Doc) int {
-	if s.isFullWith(0) {
+	if s.node.Used() > s.node.limit/8*7 {
 		return t.Weight() / 10
 	}
 	return t.Weight() / 4
 }
-
-// isFullWith reports whether the texts would have nearly all of their share with so many more bytes.
-func (s *Set) isFullWith(bytes int) bool { return s.node.Used()+bytes > s.node.limit/8*7 }

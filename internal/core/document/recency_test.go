@@ -165,58 +165,6 @@ func TestABaseThatHasJustLeftMemoryPushesNoTextOut(t *testing.T) {
 	}
 }
 
-func TestOldBasesInEveryDocumentAreDecodedOnceAndLeaveMemoryAgain(t *testing.T) {
-	t.Parallel()
-	for _, isLoaded := range []bool{true, false} {
-		const docs = 12
-		r := newSteadyRig(t, docs, docs*steadyMemory, 2*time.Minute)
-		r.rounds(4)
-		bases := mapped(r.docs, func(doc string) mesh.Vector { return r.Get(doc).version })
-		r.rounds(16)
-		for i, doc := range r.docs {
-			r.node.limit = docs * steadyMemory
-			r.read(doc)
-			r.node.limit = r.node.Used() * 9 / 8
-			d, e := r.Get(doc), r.edit(doc, "late:1", text.Patch{Insert: "late"})
-			weight := d.weight
-			if e.Base = bases[i]; !isLoaded {
-				r.unload(d)
-			}
-			r.Apply(d, e, nil, r)
-			if got := r.read(doc); !strings.Contains(got, "late") {
-				t.Fatalf("%s reads %.100q", doc, got)
-			}
-			if !d.text.IsCold(e.Base) || d.weight > weight*7/4 {
-				t.Errorf("loaded %v: %s weighs %d, and weighed %d", isLoaded, doc, d.weight, weight)
-			}
-			if d.manifest.ImageVersion != d.version {
-				t.Errorf("loaded %v: the next load of %s would decode its old versions again", isLoaded, doc)
-			}
-		}
-	}
-}
-
-func TestATextComesBackAsLightAsItLeft(t *testing.T) {
-	t.Parallel()
-	r := newSteadyRig(t, 3, 3*steadyMemory, 2*time.Minute)
-	r.rounds(30)
-	d := r.Get(r.docs[0])
-	last := d.version
-	r.rounds(4)
-	d.needsImage = true
-	r.activate(d)
-	r.settle()
-	for range 7 { // Its versions leave memory after its last image.
-		r.pass(30 * time.Second)
-		r.read(d.name)
-	}
-	wasCold := d.text.IsCold(last)
-	r.unload(d)
-	if r.read(d.name); !wasCold || !d.text.IsCold(last) {
-		t.Errorf("a version was cold: %v, and after a load: %v", wasCold, d.text.IsCold(last))
-	}
-}
-
 // The law: a Set that shelves, saves, evicts and restarts at any moments gives the answers of one that keeps every version in memory.
 func TestShelvedVersionsGiveTheSameAnswers(t *testing.T) {
 	t.Parallel()

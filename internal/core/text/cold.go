@@ -38,9 +38,6 @@ type coldHistory struct {
 	usedOld  bool // one has been used since the last call
 	holdsOld bool // one was used before that, and has not been released
 
-	decoded        bool // and no edit on an old version has been merged since
-	decodedForEdit bool // see TakeDecodedForEdit
-
 	next     *atomic.Pointer[rewritten]
 	decoding weak.Pointer[Decoding] // the latest that was begun for a reader
 }
@@ -184,27 +181,11 @@ func (d *Doc) ReleaseOldVersions() bool {
 		return false
 	}
 	release := a.holdsOld && !a.usedOld
-	if release {
-		d.DropOldVersions()
-	}
 	a.holdsOld, a.usedOld = a.usedOld, false
+	if release {
+		a.needed, a.used = a.previousStart, a.periodStart
+	}
 	return release
-}
-
-// DropOldVersions has Tidy free the old versions, however lately they were used.
-func (d *Doc) DropOldVersions() {
-	if a := d.coldHistory; a != nil && (a.holdsOld || a.usedOld) {
-		a.needed, a.used, a.holdsOld, a.usedOld = a.previousStart, a.periodStart, false, false
-	}
-}
-
-// TakeDecodedForEdit is true once for each decoding of the old versions, when an edit on one of them has been merged.
-// Until an image has that edit, every load must decode them again to replay it.
-func (d *Doc) TakeDecodedForEdit() (decoded bool) {
-	if a := d.coldHistory; a != nil {
-		decoded, a.decodedForEdit = a.decodedForEdit, false
-	}
-	return decoded
 }
 
 // restoreVersions brings every usable version back into memory. The cold history stays, for when they are unused again.
@@ -215,7 +196,7 @@ func (d *Doc) restoreVersions() {
 	}
 	*d = *a.restore(d.version, d.limits, d.stopped)
 	d.whole, d.part, d.sweep.purge = layout{}, layout{}, nil
-	d.coldHistory, a.decoded = a, true
+	d.coldHistory = a
 }
 
 // ErrWrongHistory is the cause of a panic. A cold history is not decoded until it is needed, so one that was wrong before
@@ -242,16 +223,13 @@ func (a *coldHistory) restore(version mesh.Vector, limits *limits, stopped func(
 // logColdEdit logs an edit that is about to be applied. If that would make
 // the cold history too slow to restore, the document does without one for now.
 func (d *Doc) logColdEdit(e *Edit) {
-	switch a := d.coldHistory; {
-	case a == nil:
+	switch {
+	case d.coldHistory == nil:
 	case d.OutgrowsColdHistory(estimateWeight(e)):
 		d.restoreVersions()
 		d.coldHistory = nil
 	default:
-		a.log.append(e, d.version)
-		if a.decoded && !e.OldestBase().Includes(a.previousStart) {
-			a.decoded, a.decodedForEdit = false, true
-		}
+		d.coldHistory.log.append(e, d.version)
 	}
 }
 

@@ -79,7 +79,7 @@ func (s *server) onBehalfOf(c *call) (string, error) {
 
 // checkProvider wants a current list even without security, since what a provider has heard cannot be taken back.
 func (s *server) checkProvider(c *call, provider string) error {
-	if s.node.Format().Has(wire.Matters) {
+	if off := s.node.Require(wire.Matters); off == nil || off.Code != problem.FormatOff { // A blank node cannot tell that there are no matters.
 		if err := s.awaitCurrentPolicy(c); err != nil {
 			return err
 		}
