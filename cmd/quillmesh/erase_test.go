@@ -115,6 +115,10 @@ func (e *erasure) checkLedger(n *lab.Node) {
 		e.check(err)
 		ledger, sum := map[client.Charge]bool{}, int64(0)
 		for _, row := range rows {
+			if row.Time.IsZero() {
+				e.Fatalf("the ledger at %s has a row with no time: %+v", n, row)
+			}
+			row.Time = time.Time{}
 			ledger[row], sum = true, sum+row.Tokens
 		}
 		if maps.Equal(ledger, e.acked) && len(rows) == len(ledger) && sum == pool.Spent && pool.Held == 0 {

@@ -18,6 +18,8 @@ import (
 
 const (
 	slowCommit = 400 * time.Millisecond
+	// checksToTurnAway lets a stall of up to a second pass. An edit that is turned away once it is logged may get 503, which is worse than that wait.
+	checksToTurnAway = int((time.Second - slowCommit) / checkProgressEvery)
 	// limpingAfter is beyond any one stall of a sound disk. Limping ends once the disk has been quick for as long.
 	limpingAfter = 3 * time.Second
 )
@@ -66,7 +68,7 @@ func (n *Node) standAside(bypassedFor *[mesh.Shards]int) {
 			continue
 		}
 		bypassedFor[shard]++
-		turnAway := bypassedFor[shard] <= 2
+		turnAway := bypassedFor[shard] == checksToTurnAway || bypassedFor[shard] == checksToTurnAway+1
 		h.Do(func(r *replica.Replica) { r.StandAside(turnAway) })
 	}
 }

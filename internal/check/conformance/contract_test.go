@@ -2,6 +2,7 @@ package conformance
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -28,11 +29,12 @@ func TestRequestsAndTheirErrors(t *testing.T) {
 	ack := want(t, a, edits, first, "200")
 	v := ack.Version
 
+	onlyRow := regexp.MustCompile(`^\{"doc":"d","id":"w:1","tokens":1,"time":"[-0-9]{10}T[:.0-9]+Z"\}\n$`)
 	for _, n := range c.Site(a.Site) {
 		if pool := want(t, n, "GET /v1/pool?day="+ack.Day, "", "200"); pool.Spent != 1 || pool.Limit != 1 || pool.Day != ack.Day {
 			t.Errorf("the pool at %s, right after the edit: %s", n, pool.body)
 		}
-		if ledger := want(t, n, "GET /v1/pool/charges", "", "200").body; ledger != `{"doc":"d","id":"w:1","tokens":1}`+"\n" {
+		if ledger := want(t, n, "GET /v1/pool/charges", "", "200").body; !onlyRow.MatchString(ledger) {
 			t.Errorf("the ledger at %s, right after the edit: %s", n, ledger)
 		}
 	}
