@@ -33,6 +33,7 @@ A cell is **the longest that some document took no edit at the worst site; the w
 At 3% and 240 ms the links to the far site carried 105 to 120 KB/s, with twice that on offer. Many connections mend that, and then QUIC needs all the code that TCP does. We did not trace why it did worse even so.
 The row of the narrow line says little about QUIC, since our own pacing, with its fault, was still above it.
 
+Its CPU at Peak was not measured, since the lossy lines had decided the matter.
 It would also need a UDP port through every firewall and proxy, and both kinds of link while a cluster is upgraded.
 
 ## The mends

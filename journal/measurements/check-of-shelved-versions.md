@@ -14,6 +14,7 @@ It tried [shelved versions](../decisions/shelved-versions.md) on four crowded co
 **The last two fixes did not revive the stopped nodes.** Decoding left their profile, and the rate was 170 to 290 edits/s. By then late answers had made so many conflicts that the texts did not fit at all: [`taking-turns`](../../docs/known-issues/taking-turns.md).
 **Nor has a run shown that they prevent the stop.** On a fresh cluster with 34 MB in use, both builds came through such a crowd, once each, and had their whole rate in the next round.
 The fixed build took 8.8 s, with 772 edits/s in that round, and the earlier one 4.3 s, with 1,422: dropping at once costs an image, and often a second decoding. The first run, with 44 MB in use, has yet to be repeated.
+So those two changes were taken out again, and are [a patch](check-of-shelved-versions.patch). Repeat the first run with and without it.
 
 ## What grows under steady work
 

@@ -1,6 +1,6 @@
 # Where the time goes: Firm on twelve machines
 
-Status: taken before any speed work of 0.4.
+Status: two tables. The first was taken before any speed work of 0.4, and [the second](#the-second-run) after its first round.
 
 **The question.** At full size, with security on, where does an edit wait, and are the machines then computing, sending, on disk or idle?
 A machine of 32 cores holds one node a site and its load. It cannot hold four nodes of eight cores a site, nor show whether the slowest machine is slow or only has more to do.
@@ -84,3 +84,63 @@ The one that ended could not open sockets for its final reads. So the last colum
 
 **The question.** With several workers, one writer for watchers and shards placed by load, what is the table now? And, since commits are gathered in a new way, does a loss of power at every machine still keep every acknowledged edit?
 Only separate machines drop what was not synced. The cluster is the same, with three load machines at each site, so that none runs out of descriptors.
+
+These machines were slower than the first (0.71 to 1.19 s for the same loop), so the earlier build ran on them too. **One run of each, and all nine load machines passed every check in each.**
+The new nodes are de135706b, which lacks events and the testers' fixes. The two main columns have the same load program, whose clients do not leave a slow node.
+
+| | before | now | the limit |
+| --- | --- | --- | --- |
+| 20,000 edits/s: typical wait; slowest 1%, over the nine load machines | 12-13; 39-53 | 12-20; 27-123 | 3 |
+| 50,000: the same | 34-41; 211-356 | 19-39; 126-276, and 1,651 at one that itself ran 944 ms late | 3 |
+| 100,000: acknowledged a second | 83,100 | **98,400** | 540,000 |
+| 100,000: typical wait; slowest 1% | 380-1,589; never | 89-548; 633-1,182, and never at three | 3 |
+| the median node's cores, at the three rates | 2.2; 3.3; 4.8 | 2.3; 3.6; 5.3 | |
+| a site's CPU for each edit at 100,000, µs | 230 | 215 | 50 |
+
+**The aim of 25 ms at 50,000 is missed by five to eleven times.** The ceiling rose, and the wait for a step is gone, but an edit is no cheaper.
+
+| now | 20,000 edits/s | 50,000 | 100,000 |
+| --- | --- | --- | --- |
+| **The typical edit waits for** | | | |
+| its shard's step | 0.5 / 0.9 / 1.6 | 1.3 / 1.6 / 2.1 | 9 / 37 / 41 |
+| votes | 7.9 / 11 / 19 | 13 / 20 / 27 | 85 / 219 / 294 |
+| the merge | 0.3 / 0.4 / 0.8 | 0.6 / 1.6 / 2.7 | 10 / 35 / 52 |
+| a core for its caller | 0.2 / 0.2 / 0.6 | 0.3 / 0.6 / 1.2 | 10 / 23 / 24 |
+| **The slowest 1% wait for** | | | |
+| admission | 0 / 0 / 0 | 0 / 0 / 1 | 0 / 82 / 888 |
+| its shard's step | 1 / 4 / 9 | 5 / 16 / 29 | 42 / 423 / 445 |
+| votes | 30 / 37 / 62 | 89 / 154 / 170 | 256 / 477 / 725 |
+| the merge | 1 / 6 / 39 | 25 / 59 / 113 | 155 / 446 / 1,343 |
+| a core for its caller | 1 / 4 / 16 | 8 / 20 / 21 | 16 / 32 / 56 |
+| **A machine's 8 cores** | | | |
+| computing, in programs | 1.9 / 2.3 / 2.3 | 3.1 / 3.5 / 3.5 | 4.5 / 4.8 / 4.9 |
+| in the kernel | 1.6 / 1.7 / 1.7 | 1.7 / 1.9 / 2.0 | 2.0 / 2.1 / 2.1 |
+| waiting for the disk | 0.3 / 0.3 / 0.3 | 0.2 / 0.3 / 0.3 | 0.1 / 0.1 / 0.2 |
+| stolen | 0.2 / 1.1 / 2.4 | 0.1 / 0.4 / 0.7 | 0.1 / 0.2 / 0.2 |
+| idle | 3.9 / 4.8 / 5.4 | 2.6 / 3.5 / 3.6 | 1.2 / 1.5 / 1.6 |
+| workers at work | 0.8 / 1.1 / 1.2 | 1.5 / 1.7 / 1.8 | 2.4 / 2.7 / 2.9 |
+| a sync, ms | 1.0 / 1.8 / 3.3 | 1.4 / 2.2 / 2.4 | 6.6 / 9.9 / 11 |
+
+At 50,000 the slowest edits' wait for a step fell from 23 / 48 / 50 to 4 / 13 / 18. The last machines were those with the hottest document, and at 20,000 the one that lost 2.4 cores. Each site moved one shard off its fullest node by itself.
+
+### What stands in the way
+
+1. **"Votes" is most of every wait, and is not yet split.** It holds the tunnels' queues, the links' gathering, the voter's step and two syncs. At 50,000 the voter's step and sync explain 3 of the typical 13 ms. Time a message from its send to its handling next.
+2. **At 100,000 the machines are nearly full,** so each edit must cost less. Feeds and watchers are a fifth of a node at 50,000.
+3. **The one writer for watchers seems to cost Firm more,** though it saves at Peak. In ten seconds of twelve nodes at 20,000, feeds and watchers took 60 CPU-seconds against 41, and at 50,000 they took 84 against 73. We did not find why.
+4. **The history's index took 31 against 16** at 50,000. About half of that decodes shelved versions.
+
+### Clients that leave a slow node made things worse
+
+The first run of the new nodes used the new load program too, whose clients leave a node that is silent. Its hosts stole more (up to 2.5 cores), so it is no fair pair. But it was worse than the earlier build: a node took 2.6 cores at 20,000, five of eight load machines had a slowest 1% of seconds or never at 50,000, and about 61,000 of 100,000 were acknowledged, by the progress lines.
+Watchers had hopped as 10,000 started at once, or while their own machine was starved, and stayed away from the shard's host. One node had 4,300 against 2,500, and their feeds were relayed. Edits that hop close their connections, and handshakes rose from 2 CPU-seconds to 22. Under the overload, shards also changed hosts.
+That is [`clients-hop-1`](../../docs/known-issues/clients-hop-1.md), and is not mended.
+
+### Every machine loses power
+
+At 20,000 edits/s in 10,000 documents, with security on, all twelve lost their power and their seals, and were started again at once (f424eda75). They were ready in 2.1 to 3.1 s. All nine load machines passed every check, so **nothing acknowledged was lost.**
+One machine's loss of power, and a freeze, were not run on this cluster.
+
+### The first drafts
+
+With three load machines a site, the largest drafts were refused for two minutes: all are written under one credential, whose share of the node's time the small ones took. That ended two runs before they began. The load now waits for ten.

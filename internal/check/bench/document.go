@@ -172,7 +172,8 @@ func (r *run) seedAll(ctx context.Context, sizes []int) error {
 }
 
 func (r *run) seed(ctx context.Context, s *site, i, size int) error {
-	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
+	// All the drafts share one credential, so a large one may be refused until the small ones are done.
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Minute)
 	defer cancel()
 	c, err := r.clientOf(s.senders[i/r.Parts/3%len(s.senders)])
 	if err != nil {
