@@ -34,3 +34,27 @@ Each was read, and its test failed once the rule was taken out. None loosened an
 | Refused, % of the run's edits | 41 | 43 | 14 | 0 | 0 |
 
 That is the documented rule, and the refusals are retryable. The gate has then seen nothing that tells this from a flood that has stopped the node, so we left it.
+
+## The last changes
+A second check read these. It ran only what the table says that it ran.
+
+| Change | Judged |
+| --- | --- |
+| A blank node waits before it calls a provider | Sound, but it has no test. At format 12, a node that is not ready now wants a current list too. `policy/offer.go` and `policy/setting.go` still go by a blank node's format. |
+| A slow disk turns edits away later | Safe. On real nodes, edits waited out stalls of 0.6 and 0.8 s. Beside a hung disk three were acknowledged in 0.97 to 0.98 s, each applied once. |
+| A ledger row's time, in two tests | As strict. Every other field is still compared whole. The time's value is not checked. |
+| `move-beside-a-retired-site` | As strict. The edit is still refused, and the audit is the same. |
+| A longer route is no queue | Sound. A line whose queue never empties may now keep its copies up to 60 ms of delay, where it was 20. |
+| The simulator's `mayHaveErasedAhead` | Stricter. A stop that it used to mend now fails the seed. It asks whether any replica of the process erased on hearsay, not the one that stopped. |
+| Events in the test of a restricted matter | Stricter than the form that it replaced. |
+| The formats of entries | Stricter than the form that it replaced, and as strict as before events. |
+| Places under faults | Sound. Each fresh read must give exactly the furthest version. Its choices have no seed, and it does not count the marks made during each fault. |
+| A footprint without its patch's record | Sound. Such patches come first in a pile, and a search stops before them. |
+| An image's chunks are used only once written | Sound. Both encoders reach `end`, and a failed write or commit tells the text nothing. |
+| Formatting voids an inquiry's answer | Sound. The edit then waits for the text, and does not inquire again. |
+
+**The slow disk's wait has a price, and no test.** An edit under way at a hung disk waits half a second longer, so the [figures at the slow site](../decisions/slow-disks.md) are older than the rule.
+The sixth check comes 0.9 to 1 s into a stall, so only one of under 0.9 s is sure to pass. The tests of slow disks send their edits once the node has stood aside.
+
+**The mutant `successor-forgets-pledge` had become equivalent,** since only an incarnation with no pledge is inherited. `successor-of-a-pledged-incarnation` takes out that rule instead.
+`move-beside-a-retired-site` notices it, and all four seeds of `TestANeighbourOfAHungHostIsNoPartnerUntilItIsAttested` lose committed edits.
