@@ -58,3 +58,7 @@ The sixth check comes 0.9 to 1 s into a stall, so only one of under 0.9 s is sur
 
 **The mutant `successor-forgets-pledge` had become equivalent,** since only an incarnation with no pledge is inherited. `successor-of-a-pledged-incarnation` takes out that rule instead.
 `move-beside-a-retired-site` notices it, and all four seeds of `TestANeighbourOfAHungHostIsNoPartnerUntilItIsAttested` lose committed edits.
+
+**Four real-process tests of slow and hung disks passed, and one failed:** `TestASiteWhoseLoopHangsOnItsDiskIsDropped/hung_disk`. It also failed at f424eda75, before the longer wait.
+It wants one of 400 reads at the hung node to fail, as proof that the loop hangs. All got 200, probably through another site, and the other two had dropped the node within 14 s.
+So it stops before it checks suggestions and the pool. It needs another proof that the loop hangs.
