@@ -49,9 +49,9 @@ No loss or silently wrong answer is known but the first, which stands in the lim
 
 | check | when | result |
 | --- | --- | --- |
-| `.ci/run`, from a new clone | CIROW |
+| `.ci/run`, from a new clone | see below | not yet whole on this stage's work |
 | `make model`, whole | c50ab937 | passed. The model of takeovers has since gained one weakening, and passes. |
-| `make word` | WORDROW |
+| `make word` | the first stage | passed |
 | A record under faults, with security on, in node groups | 11 rounds, up to 7786f4482 | [no breach in 475,000 edits](measurements/check-of-the-whole.md), and a planted fault was caught. One starved round made no progress. Promises 13, 15 and 17 to 19 were not checked. |
 | Every machine loses power | f424eda75 | nothing lost |
 | An independent attempt on each step | once each | [the records](measurements/README.md). Their own fixes were read by someone else, in most cases, but had no second attempt. |
