@@ -65,6 +65,9 @@ func (r *recency) usedSince(moment mesh.Instant) mesh.Vector {
 	return mesh.Vector{}
 }
 
+// Shelves reports whether its text, when that was last in memory, kept only recent versions there or was about to.
+func (d *Document) Shelves() bool { return d.shelves }
+
 // longestStay is that of a share which is a quarter full. With more room than that, every version stays.
 func (s *Set) longestStay() time.Duration { return 4 * s.tuning.WindowTime }
 
