@@ -43,6 +43,8 @@ const (
 	ClosedDaysApart
 	// PlacesByLoad is the plan by which a busy site evens out its nodes' work. It stores nothing, but neighbours must plan alike.
 	PlacesByLoad
+	// ShelvedDetails is a text's image in which the details of conflicts are only in the cold history.
+	ShelvedDetails
 )
 
 // features is the one table of what each format turns on. A released format gets no more rows.
@@ -61,6 +63,7 @@ var features = map[Feature]struct {
 	Matters:         {"a matter, a refiling or a share that lets someone suggest", 13},
 	ClosedDaysApart: {"a checkpoint that writes each closed day once", 13},
 	PlacesByLoad:    {"placing shards by their load", 13},
+	ShelvedDetails:  {"keeping the details of conflicts on the disk", 13},
 }
 
 // Format is the one that turns the feature on.

@@ -6,6 +6,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 // A version is usable for days, and nearly all are last used within a minute. So the texts keep in memory only as many as there is room for,
@@ -19,7 +20,10 @@ type recency struct {
 	due    mesh.Vector // is for text.KeepInMemoryFrom, once no job has the text
 	floor  mesh.Vector // what that was last given
 
-	// Each use of a version that had been let go doubles the time for which this document keeps them.
+	detailsUsedAt mesh.Instant // by a reader of conflicts, or a settlement
+	detailsAreDue bool         // as due, for text.ShelveDetails
+
+	// Each use of what had been let go doubles the time for which this document keeps them.
 	misses   int
 	missedAt mesh.Instant
 }
@@ -37,8 +41,25 @@ func (r *recency) use(v mesh.Vector, now mesh.Instant) {
 	}
 	r.spells[n-1].version, r.due = r.spells[n-1].version.Meet(v), r.due.Meet(v)
 	if !v.Includes(r.floor) {
-		r.floor, r.misses, r.missedAt = r.floor.Meet(v), min(r.misses+1, maxMisses), now
+		r.floor = r.floor.Meet(v)
+		r.miss(now)
 	}
+}
+
+func (r *recency) useDetails(hadGone bool, now mesh.Instant) {
+	if r.detailsUsedAt, r.detailsAreDue = now, false; hadGone {
+		r.miss(now)
+	}
+}
+
+func (r *recency) miss(now mesh.Instant) { r.misses, r.missedAt = min(r.misses+1, maxMisses), now }
+
+// forgetBefore is for versions that have been let go, however lately they were used.
+func (r *recency) forgetBefore(v mesh.Vector) {
+	for i := range r.spells {
+		r.spells[i].version = r.spells[i].version.Join(v)
+	}
+	r.floor = r.floor.Join(v)
 }
 
 // begin starts a spell, and forgets what is older than the longest stay.
@@ -77,6 +98,11 @@ func (s *Set) stay() time.Duration {
 	return time.Duration(float64(s.tuning.RecentTime) * math.Exp2(4-8*full))
 }
 
+// stayOf is longer for a document that has had to bring back what it let go.
+func (s *Set) stayOf(d *Document) time.Duration {
+	return min(s.stay()<<d.recent.misses, s.longestStay())
+}
+
 func (s *Set) shelveIfDue() {
 	if s.tuning.RecentTime == 0 || !s.hasTurn(&s.shelvedAt, s.tuning.RecentTime/spellsInRecentTime) {
 		return
@@ -89,8 +115,10 @@ func (s *Set) shelveIfDue() {
 		}
 		r.begin(d.version, now, longest)
 		if stay <= longest {
-			r.due = r.usedSince(now.Add(-min(stay<<r.misses, longest)))
+			r.due = r.usedSince(now.Add(-s.stayOf(d)))
 		}
+		// A list of conflicts is asked for far more often than an old version, so their details wait for a share that is half full.
+		r.detailsAreDue = stay <= longest/4 && now.Sub(r.detailsUsedAt) >= s.stayOf(d) && s.format.On().Has(wire.ShelvedDetails)
 		if d.text != nil && s.shelve(d) {
 			d.untidy = true
 			s.activate(d)
@@ -98,8 +126,28 @@ func (s *Set) shelveIfDue() {
 	}
 }
 
-// shelve tells a text which versions may leave memory, and reports whether there are any.
+// shelve tells a text what may leave memory, and reports whether there is anything.
 func (s *Set) shelve(d *Document) bool {
+	versions := s.shelveVersions(d)
+	return s.shelveDetails(d) || versions
+}
+
+// shelveDetails asks less of a text that has a cold history already, since its sweeps then get cheaper too.
+func (s *Set) shelveDetails(d *Document) bool {
+	t, isDue := d.text, d.recent.detailsAreDue
+	if d.recent.detailsAreDue = false; !isDue || t.LacksDetails() {
+		return false
+	}
+	bytes := t.DetailWeight()
+	isWorth := t.HasColdHistory() && bytes >= s.worthFreeing(t)/4 ||
+		bytes >= max(s.worthFreeing(t), int(s.tuning.ShelveEdits)*versionBytes) && t.Weight() <= s.node.jobs.Limit()
+	if isWorth {
+		t.ShelveDetails()
+	}
+	return isWorth
+}
+
+func (s *Set) shelveVersions(d *Document) bool {
 	t, due := d.text, d.recent.due.Meet(d.text.Version())
 	d.recent.due = mesh.Vector{}
 	staying := t.Version().Sum() - due.Sum()
@@ -120,8 +168,11 @@ func (s *Set) isWorthShelving(t *text.Doc, leaving, staying uint64) bool {
 
 // worthFreeing is the least memory that pays for a sweep or an image, each of which reads the whole text. A full share is dearer than that time.
 func (s *Set) worthFreeing(t *text.Doc) int {
-	if s.node.Used() > s.node.limit/8*7 {
+	if s.isFullWith(0) {
 		return t.Weight() / 10
 	}
 	return t.Weight() / 4
 }
+
+// isFullWith reports whether the texts would have nearly all of their share with so many more bytes.
+func (s *Set) isFullWith(bytes int) bool { return s.node.Used()+bytes > s.node.limit/8*7 }

@@ -45,7 +45,7 @@ func (r *Replica) loadState() error {
 		Checkpoint: saved, ClosedDays: r.tables.ClosedDays, Account: pool.NewAccount(r.config.Shard, r.config.Site, r.config.Limit),
 		Docs: document.Config{
 			Site: r.config.Site, Shard: r.config.Shard, Tables: r.tables.Docs, Tuning: tuning.Tuning, Node: r.config.Shared.documents,
-			Start: r.addJob, Fail: r.fail, Listener: r.service.Listener(),
+			Start: r.addJob, Fail: r.fail, Listener: r.service.Listener(), Format: &r.config.Shared.Format,
 		},
 		Archive: dedup.Config{
 			Shard: r.config.Shard, Tables: r.tables.archive, Peers: otherSites{r}, Start: r.startJob, Now: r.instant, Changed: r.service.Wake,

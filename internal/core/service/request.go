@@ -108,7 +108,9 @@ type Read struct {
 	// ForEdit says that At or Since is the base of an edit. If it is held only in compact form, the document decodes it, as it must for that edit.
 	// Other readers decode it apart, so that no edit waits for them.
 	ForEdit bool
-	Bare    bool // only the version is wanted, so the Reading has no Text
+	// Conflicts says that the reader will list some, or find one. The document decodes their details if it must, since a settlement is likely to follow.
+	Conflicts bool
+	Bare      bool // only the version is wanted, so the Reading has no Text
 	// Checked waits, unless At is set, until what raced with formatting has been listed. A cut-off site does not wait.
 	Checked bool
 	// Plain says that the words themselves are wanted, which may never be older than some that were borrowed.

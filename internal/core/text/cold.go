@@ -34,6 +34,8 @@ type coldHistory struct {
 	used                       mesh.Vector // included in periodStart, and in every version used since
 	needed                     mesh.Vector // the same for previousStart
 
+	shelvesDetails bool // see ShelveDetails
+
 	// An old version is one from before previousStart. These are kept for ReleaseOldVersions.
 	usedOld  bool // one has been used since the last call
 	holdsOld bool // one was used before that, and has not been released
@@ -169,7 +171,7 @@ func (d *Doc) use(v mesh.Vector) {
 	}
 	a.used, a.needed = a.used.Meet(v), a.needed.Meet(v)
 	if d.IsCold(v) {
-		d.restoreVersions()
+		d.restoreAll()
 	}
 }
 
@@ -188,10 +190,13 @@ func (d *Doc) ReleaseOldVersions() bool {
 	return release
 }
 
-// restoreVersions brings every usable version back into memory. The cold history stays, for when they are unused again.
-func (d *Doc) restoreVersions() {
+// isWhole is for a document with a cold history, and reports whether all of that is in memory too.
+func (d *Doc) isWhole() bool { return d.watermark == d.coldHistory.watermark && !d.lacksDetails }
+
+// restoreAll brings every usable version, and all details, back into memory. The cold history stays, for when they are unused again.
+func (d *Doc) restoreAll() {
 	a := d.coldHistory
-	if d.watermark == a.watermark {
+	if d.isWhole() {
 		return
 	}
 	*d = *a.restore(d.version, d.limits, d.stopped)
@@ -226,7 +231,7 @@ func (d *Doc) logColdEdit(e *Edit) {
 	switch {
 	case d.coldHistory == nil:
 	case d.OutgrowsColdHistory(estimateWeight(e)):
-		d.restoreVersions()
+		d.restoreAll()
 		d.coldHistory = nil
 	default:
 		d.coldHistory.log.append(e, d.version)
@@ -253,10 +258,13 @@ func (d *Doc) KeepInMemoryFrom(v mesh.Vector) {
 	}
 }
 
+// InMemoryFrom is the oldest version that is not cold.
+func (d *Doc) InMemoryFrom() mesh.Vector { return d.watermark }
+
 // HasColdHistory reports whether old versions are being kept in compact form, though they may be in memory too.
 func (d *Doc) HasColdHistory() bool { return d.coldHistory != nil }
 
-// ColdWeight is about how much more the document would weigh with every usable version in memory.
+// ColdWeight is about how much more the document would weigh with every usable version and all details in memory.
 func (d *Doc) ColdWeight() int {
 	if d.coldHistory == nil {
 		return 0
@@ -283,7 +291,7 @@ func (d *Doc) SnapshotWeight() (weight int, canWait bool) {
 	if a == nil {
 		return 0, true
 	}
-	if a.adoptLastImage(); d.watermark == a.watermark || !a.needsSnapshot(d.version, d.limits, due) {
+	if a.adoptLastImage(); d.isWhole() || !a.needsSnapshot(d.version, d.limits, due) {
 		return 0, true
 	}
 	return a.wholeWeight(), !a.needsSnapshot(d.version, d.limits, overdue)
@@ -298,7 +306,7 @@ func (d *Doc) maintainColdHistory() {
 		}
 		return
 	}
-	if d.watermark == a.watermark && !isMostlyHistory && a.watermark.Includes(a.previousStart) {
+	if d.isWhole() && !a.shelvesDetails && !isMostlyHistory && a.watermark.Includes(a.previousStart) {
 		d.coldHistory = nil
 		return
 	}
@@ -308,8 +316,11 @@ func (d *Doc) maintainColdHistory() {
 		a.previousStart, a.needed = a.periodStart, a.used
 		a.periodStart, a.used = d.version, d.version
 	}
-	if a.snapshot.image != nil {
-		d.raiseWatermark(a.needed)
+	if a.snapshot.image == nil {
+		return
+	}
+	if d.raiseWatermark(a.needed); a.shelvesDetails && !d.lacksDetails && d.sweep.purge == nil {
+		d.dropDetails()
 	}
 }
 
@@ -338,9 +349,9 @@ func (d *Doc) startColdHistory(periodStart mesh.Vector) {
 	}
 }
 
-// isOfUse is false until some version may go from memory. A snapshot would only add to the weight.
+// isOfUse is false until something may go from memory. A snapshot would only add to the weight.
 func (a *coldHistory) isOfUse() bool {
-	return a.snapshot.image != nil || !a.watermark.Includes(a.needed)
+	return a.snapshot.image != nil || a.shelvesDetails || !a.watermark.Includes(a.needed)
 }
 
 // wholeWeight is about that of the document with every usable version in memory.
@@ -402,10 +413,9 @@ func (f *Frozen) forEncoding(w *columnWriter, u urgency) *Frozen {
 		a.snapshot, a.log = f.takeSnapshot(), editLog{}
 	}
 	a.log = a.log.pack(w)
-	if !f.watermark.Includes(a.previousStart) {
-		watermark := f.watermark.Join(a.previousStart)
+	if dropsDetails := a.shelvesDetails && !f.lacksDetails; dropsDetails || !f.watermark.Includes(a.previousStart) {
 		a.pinKinds |= f.pinKinds
-		recent = *f.purgedTo(watermark)
+		recent = *f.purgedTo(f.watermark.Join(a.previousStart), dropsDetails)
 	}
 	recent.coldHistory = &a
 	return &recent
@@ -432,7 +442,7 @@ func (a *coldHistory) hasLongLog(limits *limits, u urgency) bool {
 func (f *Frozen) takeSnapshot() snapshot {
 	f.coldHistory.snapshot.image.hold()
 	f.coldHistory.log.packed.hold()
-	whole := *f.holding(f.coldHistory.watermark)
+	whole := *f.holding(f.coldHistory.watermark).withDetails()
 	whole.coldHistory = nil
 	var image bytes.Buffer
 	whole.WriteTo(&image) // which cannot fail
@@ -440,7 +450,7 @@ func (f *Frozen) takeSnapshot() snapshot {
 }
 
 // purgedTo returns a copy of f, without its cold history, that has a later watermark and has been swept.
-func (f *Frozen) purgedTo(watermark mesh.Vector) *Frozen {
+func (f *Frozen) purgedTo(watermark mesh.Vector, dropsDetails bool) *Frozen {
 	later := *f
 	later.watermark, later.coldHistory = watermark, nil
 	d := later.Thaw()
@@ -452,7 +462,9 @@ func (f *Frozen) purgedTo(watermark mesh.Vector) *Frozen {
 			}
 		}
 	}
-	d.restoreAuthors(chars)
+	if d.restoreAuthors(chars); dropsDetails {
+		d.dropDetails()
+	}
 	for d.sweepStep() {
 	}
 	return d.Freeze()

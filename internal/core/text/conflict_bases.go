@@ -15,7 +15,7 @@ type RivalBase struct {
 
 // RivalBases gives those of a conflict of a version that are still usable, the latest first.
 func (f *Frozen) RivalBases(at mesh.Vector, c Conflict) (bases []RivalBase) {
-	r := f.newConflictReader(at)
+	r := f.withDetails().newConflictReader(at)
 	r.set.gather(&r.extentAt(c.From).members, &r.at, r.details)
 	for i := range r.set.latest {
 		if x := r.set.latest[i].excerpt(); x.base.Includes(f.Watermark()) {

@@ -42,7 +42,7 @@ func decode(in io.Reader, limits *limits, chunks ...Chunk) (*Doc, error) {
 	if err != nil {
 		return nil, err
 	}
-	if imageFormat < 1 || imageFormat > format {
+	if imageFormat < 1 || imageFormat > formatWithoutDetails {
 		return nil, fmt.Errorf("format %d is not known to this build", imageFormat)
 	}
 	d, swept, err := decodeHead(r, limits)
@@ -51,6 +51,12 @@ func decode(in io.Reader, limits *limits, chunks ...Chunk) (*Doc, error) {
 	}
 	if err := d.decodeMetadata(r, imageFormat); err != nil {
 		return nil, err
+	}
+	if d.lacksDetails = imageFormat == formatWithoutDetails; d.lacksDetails {
+		if d.coldHistory == nil {
+			return nil, wire.ErrMalformed
+		}
+		d.ShelveDetails()
 	}
 	leaves, err := d.decodeLeaves(r)
 	if err != nil {

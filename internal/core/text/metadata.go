@@ -13,6 +13,8 @@ type metadata struct {
 
 	registers registers
 	hasValues bool // some edit has had Values
+
+	lacksDetails bool // of its settled conflicts, which are only in its cold history (details.go)
 }
 
 // record describes one edit. It has no author if the edit added no text, and no key if it has no patch.

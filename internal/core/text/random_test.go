@@ -81,7 +81,7 @@ func runHistory(t *testing.T, seed uint64, adjust func(*limits)) {
 	}()
 	w := newWorld(t, seed)
 	adjust(&w.limits)
-	if w.limits.coldHistory.minWindow == onlyWhenAsked {
+	if w.limits.coldHistory.minWindow >= onlyWhenAsked {
 		w.shelfRand = rand.New(rand.NewPCG(seed, 2))
 	}
 	defer w.readers.Wait()
@@ -395,6 +395,10 @@ func (w *world) converge() {
 		}
 		if err := m.valuesCheck(m.version, 0, 1<<30)(f); err != nil {
 			w.Fatal("the sites' values did not converge: ", err)
+		}
+		if w.limits.coldHistory.minWindow == withDetails {
+			s.doc.UseDetails()
+			tidyAll(s.doc)
 		}
 		checkAtRest(w.TB, s.doc, passages)
 	}

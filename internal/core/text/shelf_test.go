@@ -95,8 +95,21 @@ func TestAShelvedTextAgreesWithModel(t *testing.T) {
 	})
 }
 
+// withDetails is onlyWhenAsked for sites that shelve the details of conflicts too.
+const withDetails = onlyWhenAsked + 1
+
+// The same law, for the details of conflicts.
+func TestATextWithShelvedDetailsAgreesWithModel(t *testing.T) {
+	runHistories(t, *seeds/2, func(s *limits) {
+		s.coldHistory = coldLimits{minWindow: withDetails, maxWeight: 1 << 20, maxLogWeight: 500 * s.leafSegments}
+	})
+}
+
 func (w *world) shelve(s mesh.Site) {
 	d, disk, random := w.sites[s].doc, &w.disks[s], w.shelfRand
+	if w.limits.coldHistory.minWindow == withDetails && random.IntN(2) == 0 {
+		d.ShelveDetails()
+	}
 	if random.IntN(3) == 0 {
 		d.KeepInMemoryFrom(w.held[len(w.held)-1-random.IntN(min(len(w.held), 1<<random.IntN(6)))].Join(d.Watermark()))
 	}

@@ -19,6 +19,8 @@ type weight struct {
 	looks        int // when they were last weighed
 	looksChanged int // at most so many bytes have come or gone since
 
+	details int // of settled conflicts, when last measured
+
 	summaries  int           // the leaves' summaries, when last measured
 	summarized *atomic.Int64 // those that readers have built since then
 }
@@ -99,13 +101,14 @@ func (d *Doc) weigh() {
 	}
 	// One leaf that borrows from a paste keeps the whole string alive.
 	alive := map[dot]bool{}
-	d.weight.summaries, d.pinKinds = 0, 0
+	d.weight.summaries, d.weight.details, d.pinKinds = 0, 0, 0
 	d.weight.summarized.Store(0)
 	for _, b := range d.blocks {
 		n += int(unsafe.Sizeof(*b)) + capacity(b.leaves) + b.history.weight() + b.footprints.weight()
 		for _, l := range b.leaves {
 			n += int(unsafe.Sizeof(*l)) + l.anchors.weight()
 			d.pinKinds |= l.pins.kinds
+			d.weight.details += int(l.rivalBytes) + l.scene.weight()
 			d.weight.summaries += l.summaries.weight()
 			if l.owner == borrowed {
 				alive[l.dots[fixedRefs]] = true

@@ -34,6 +34,7 @@ type Conflict struct {
 
 func (o *Ops) conflictsHere(ctx context.Context, q ReviewListing) (result Conflicts, err error) {
 	var noRoom error
+	q.ofConflicts = true
 	result.ReviewPage, err = o.readPage(ctx, q, func(f *text.Frozen, at mesh.Vector, page *ReviewPage) {
 		noRoom = o.work.WithConflicts(memory.WithOwner(ctx, q.Caller), f, func() { result.List = listConflicts(f, at, q, page) })
 	})
@@ -50,7 +51,7 @@ type IsWordsOnly func(_ context.Context, _ docs.Choice, view *replica.Reading, _
 func (o *Ops) checkStructure(ctx context.Context, q docs.Choice, listed *Conflict) error {
 	ctx, cancel := context.WithTimeout(memory.WithOwner(ctx, q.Caller), node.ReadWithin)
 	defer cancel()
-	a, err := o.node.Ask(ctx, mesh.ShardOf(q.Doc), &replica.Read{Doc: q.Doc, At: q.At, Brief: true})
+	a, err := o.node.Ask(ctx, mesh.ShardOf(q.Doc), &replica.Read{Doc: q.Doc, At: q.At, Brief: true, Conflicts: true})
 	if err != nil {
 		return node.InTime(err)
 	}

@@ -173,7 +173,8 @@ func (o *Ops) record(ctx context.Context, edit docs.Edit, build func(*replica.Re
 		return docs.Ack{}, err
 	}
 	return o.docs.Write(ctx, edit, func(edit *docs.Edit) error {
-		a, err := o.node.Ask(ctx, mesh.ShardOf(edit.Doc), &replica.Read{Doc: edit.Doc, At: edit.Base, ForEdit: true})
+		act, _ := review.ParseID(edit.ID)
+		a, err := o.node.Ask(ctx, mesh.ShardOf(edit.Doc), &replica.Read{Doc: edit.Doc, At: edit.Base, ForEdit: true, Conflicts: act == review.AskedToSettle})
 		if err != nil {
 			return err
 		}

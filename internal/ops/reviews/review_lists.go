@@ -32,6 +32,8 @@ type ReviewListing struct {
 	Reaching    bool         // likewise
 
 	ChecksStructure bool `json:",omitzero"` // of the first conflict
+
+	ofConflicts bool // is set at the host
 }
 
 // ReviewPage says where a page of such a list is from.
@@ -135,7 +137,7 @@ func (o *Ops) readPage(ctx context.Context, q ReviewListing, fill func(*text.Fro
 	came := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, node.ReadWithin)
 	defer cancel()
-	a, err := o.node.Ask(ctx, mesh.ShardOf(q.Doc), &replica.Read{Doc: q.Doc, After: q.After, At: q.At, Fresh: q.Fresh, Brief: true})
+	a, err := o.node.Ask(ctx, mesh.ShardOf(q.Doc), &replica.Read{Doc: q.Doc, After: q.After, At: q.At, Fresh: q.Fresh, Brief: true, Conflicts: q.ofConflicts})
 	if err != nil {
 		return ReviewPage{}, node.InTime(err)
 	}
