@@ -57,3 +57,66 @@ func TestAClosedDayThatIsMissingOrMisplacedIsRefused(t *testing.T) {
 		t.Error("a day should be taken once")
 	}
 }
+
+type testShelf map[Day][]byte
+
+func (s testShelf) Read(day Day) []byte { return s[day] }
+
+// The law: an account that shelves its closed days knows what one knows that keeps them, and has only the open day in memory.
+func TestShelvedDaysGiveTheSameBook(t *testing.T) {
+	for seed := range uint64(40) {
+		random, shelf := rand.New(rand.NewPCG(seed, 0)), testShelf{}
+		a, plain, isOrdinary := NewAccount(0, 0, 1<<40), NewAccount(0, 0, 1<<40), seed%2 == 0
+		checkpoint := func() {
+			a.ShelveClosedDays(shelf)
+			_, closed := a.FreezeApart()
+			for _, c := range closed {
+				if c.Encode != nil {
+					shelf[c.Day] = c.Encode()
+				}
+			}
+		}
+		var today Day
+		for step := range 150 {
+			today += Day(random.IntN(8) / 7)
+			op := Op{kind: opCharge, Day: today, Tokens: 3, spender: SpenderOf(fmt.Sprint(random.IntN(5)), "agent")}
+			if !isOrdinary && random.IntN(6) == 0 {
+				op.Day = max(0, today-Day(random.IntN(10)))
+			}
+			frozen, before := a.Freeze(), bytesOf(plain)
+			isOwn := random.IntN(3) == 0
+			for _, account := range []*Account{a, plain} {
+				if isOwn {
+					account.Logged(op)
+				} else if account.Apply(1, op); len(account.tail) > 0 {
+					account.Apply(0, account.tail[0])
+				}
+			}
+			if random.IntN(2) == 0 {
+				checkpoint()
+			}
+			var late wire.Writer
+			if frozen(&late); !bytes.Equal(late, before) || !bytes.Equal(bytesOf(a), bytesOf(plain)) {
+				t.Fatalf("seed %d, step %d: the books differ", seed, step)
+			}
+			if date := max(0, today-Day(random.IntN(10))).Date(); !isOrdinary && a.ahead.draws.onDate(date, op.spender) != plain.ahead.draws.onDate(date, op.spender) {
+				t.Fatalf("seed %d, step %d: the books that are ahead differ", seed, step)
+			}
+		}
+		for len(a.tail) > 0 {
+			a.Apply(0, a.tail[0])
+		}
+		checkpoint()
+		checkpoint()
+		if kept := len(a.applied.draws); kept < keptDraws || a.applied.draws.inMemory() > 1 || a.ahead.draws.inMemory() > 1 {
+			t.Errorf("seed %d: of %d days, %d and %d are in memory", seed, kept, a.applied.draws.inMemory(), a.ahead.draws.inMemory())
+		}
+	}
+}
+
+func (ds draws) inMemory() (days int) {
+	for _, d := range ds {
+		days += min(1, d.by.len())
+	}
+	return days
+}

@@ -14,21 +14,26 @@ import (
 
 func TestACheckpointWritesOnlyTheDayThatHasJustClosed(t *testing.T) {
 	disk, table, board := kvtest.NewDisk(), kv.Table("t"), pool.NewBoard(0, 1000)
-	m, saved := open(t), []byte(nil)
+	openOnDisk := func() *Machine {
+		m := open(t)
+		m.shelf = shelf{disk, table, func(err error) { t.Fatal(err) }}
+		return m
+	}
+	m, saved := openOnDisk(), []byte(nil)
 	m.Account.Begin(1, mesh.SiteSetOf(0))
 	reopen := func() (*Machine, error) {
-		next := open(t)
-		return next, errors.Join(next.decode(saved), next.recallClosedDays(disk, table))
+		next := openOnDisk()
+		return next, errors.Join(next.decode(saved), next.recallClosedDays())
 	}
 	for day := range pool.Day(20) {
 		op, _ := m.Account.Admit(pool.Inputs{Today: day + 1, Board: board}, pool.Request{Tokens: 1, Spender: pool.SpenderOf(fmt.Sprint(day), "agent")})
 		m.Account.Apply(0, op)
 		var batch, again kv.Batch
-		saved = m.FreezeApart(mesh.Vector{}, table)(&batch)
-		if m.FreezeApart(mesh.Vector{}, table)(&again); len(batch) > 2 || len(again) > 0 {
+		saved = m.FreezeApart(mesh.Vector{})(&batch)
+		disk.Commit(batch)
+		if m.FreezeApart(mesh.Vector{})(&again); len(batch) > 2 || len(again) > 0 {
 			t.Fatalf("on day %d a checkpoint changes %d rows, and the next %d", day, len(batch), len(again))
 		}
-		disk.Commit(batch)
 		if rows, _ := table.Names(disk); len(rows) != min(int(day), 7) {
 			t.Fatalf("on day %d the disk has %d closed days", day, len(rows))
 		}

@@ -44,6 +44,7 @@ type Machine struct {
 	erased    uint64 // the erasures that have been taken off documents
 
 	closedDays []uint64 // those that have rows of their own, as of the last checkpoint
+	shelf      shelf    // of those rows
 }
 
 // Config is what a Machine is opened with.
@@ -57,12 +58,12 @@ type Config struct {
 
 // Open starts from a checkpoint.
 func Open(config Config) (m *Machine, err error) {
-	m = &Machine{Account: config.Account}
+	m = &Machine{Account: config.Account, shelf: shelf{config.Docs.Tables.Disk, config.ClosedDays, config.Docs.Fail}}
 	if config.Checkpoint != nil {
 		if err := m.decode(config.Checkpoint); err != nil {
 			return nil, kv.Damaged("checkpoint", err)
 		}
-		if err := m.recallClosedDays(config.Docs.Tables.Disk, config.ClosedDays); err != nil {
+		if err := m.recallClosedDays(); err != nil {
 			return nil, err
 		}
 	}

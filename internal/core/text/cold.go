@@ -201,7 +201,7 @@ func (d *Doc) restoreAll() {
 	}
 	*d = *a.restore(d.version, d.limits, d.stopped)
 	d.whole, d.part, d.sweep.purge = layout{}, layout{}, nil
-	d.coldHistory = a
+	d.coldHistory, d.longestWindow = a, d.Window()
 }
 
 // ErrWrongHistory is the cause of a panic. A cold history is not decoded until it is needed, so one that was wrong before

@@ -6,7 +6,7 @@ const arrayPageSize = 512
 
 // pagedArray is an array that grows at one end, shrinks at the other, and is frozen
 // by copying the struct. Its indexes wrap as dots do.
-type pagedArray[T any] struct {
+type pagedArray[T comparable] struct {
 	first uint32 // the index of pages[0].items[0]
 	count int
 	pages []arrayPage[T]
@@ -35,6 +35,16 @@ func (s *pagedArray[T]) set(i uint32, item T, g *generations) {
 		s.copyPage(n, len(s.pages[n].items), g)
 	}
 	s.pages[n].items[i%arrayPageSize] = item
+}
+
+// update passes every item through a function.
+func (s *pagedArray[T]) update(g *generations, change func(T) T) {
+	for n := range uint32(s.count) {
+		old := s.get(s.first + n)
+		if item := change(old); item != old {
+			s.set(s.first+n, item, g)
+		}
+	}
 }
 
 // copyPage replaces a page with a copy of the given size, which no frozen array shares.

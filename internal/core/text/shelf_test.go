@@ -279,3 +279,26 @@ func TestAShelvedLogIsAnOrdinaryColumn(t *testing.T) {
 		t.Errorf("the snapshot reads differently: %v", r.err)
 	}
 }
+
+// The law: a text's weight depends on the authors that it has now, and not on how many it has ever had at once.
+func TestAuthorsOfOldVersionsLeaveNoGapsBehind(t *testing.T) {
+	t.Parallel()
+	d := New()
+	for i := range 3000 {
+		v := d.Version()
+		rewrite := Patch{At: i % 50, Delete: bit(i >= 50), Insert: "x"}
+		d.Apply(&Edit{Base: v, Seen: v, Key: uint64(i), Author: Author{Name: fmt.Sprint("writer-", i)}, Patches: []Patch{rewrite}})
+	}
+	newest, before := d.Version(), d.Freeze()
+	want := before.Passages(newest, 0, 50)
+	d.Settle(newest)
+	tidyAll(d)
+	for name, f := range map[string]*Frozen{"swept": d.Freeze(), "decoded": must(Decode(d.Freeze().Encode())).Freeze(), "frozen before": before} {
+		if !slices.Equal(f.Passages(newest, 0, 50), want) {
+			t.Errorf("%s: the authors differ", name)
+		}
+	}
+	if len(want) != 50 || d.names.count > 60 {
+		t.Errorf("%d authors have %d places", len(want), d.names.count)
+	}
+}

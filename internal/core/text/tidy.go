@@ -65,6 +65,7 @@ func (d *Doc) sweepStep() (more bool) {
 			d.forget(s.done, &d.generations)
 			d.patches.forgetBefore(p.folder.oldest, &d.generations)
 			*s = sweep{previous: s.done, done: s.target, target: s.target}
+			d.closeUpAuthors()
 			d.weigh()
 			return d.worthSweeping()
 		}
