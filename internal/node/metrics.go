@@ -70,9 +70,12 @@ func (c collector) collectShards(m meter) {
 			lag[site] += entries
 		}
 	}
+	const waiting = "Shards hosted here that take no edits, even through another site."
 	if wait := c.writesWait(shards); wait != nil {
-		m.gauge("writes_waiting_shards", "Shards hosted here that take no edits, even through another site. It is absent if there are none.", float64(wait.Shards),
+		m.gauge("writes_waiting_shards", waiting, float64(wait.Shards),
 			"waits_for", "paid_edits_stopped", "override_risk", strings.Join(wait.For, ", "), strconv.FormatBool(wait.PaidEditsStopped), string(wait.Override.Risk))
+	} else {
+		m.gauge("writes_waiting_shards", waiting, 0, "waits_for", "paid_edits_stopped", "override_risk", "", "", "")
 	}
 	for state, count := range states {
 		m.gauge("replicas", "Replicas hosted here.", float64(count), "state", state)
