@@ -20,6 +20,7 @@ type pace struct {
 	ready, work time.Duration // to say that it is ready, and to answer anything else
 	isCutOff    bool
 	freezesAt   time.Duration // if not zero
+	thawsAt     time.Duration // likewise. What it was asked meanwhile stays unanswered.
 }
 
 type pacedNodes struct {
@@ -47,7 +48,7 @@ func pacedClient(t *testing.T, paces ...pace) (*Client, *pacedNodes) {
 func (n *pacedNodes) wait(ctx context.Context, p pace, d time.Duration) error {
 	select {
 	case <-time.After(d):
-		if p.freezesAt != 0 && time.Since(n.began) >= p.freezesAt {
+		if now := time.Since(n.began); p.freezesAt != 0 && now >= p.freezesAt && (p.thawsAt == 0 || now < p.thawsAt) {
 			<-ctx.Done()
 		}
 	case <-ctx.Done():
@@ -156,6 +157,22 @@ func TestAQuietWatchAsksNothingUntilItsNodeFreezes(t *testing.T) {
 		}
 		if longest > 750*time.Millisecond || !slices.Equal(nodes.asked, []int{0, 1}) || !slices.Equal(nodes.questions, []int{0, 1}) {
 			t.Errorf("it was silent for %v, watched at nodes %v, and asked %v", longest, nodes.asked, nodes.questions)
+		}
+	})
+}
+
+func TestAWatchGoesBackToItsNodeOnlyOnceThatIsReady(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, nodes := pacedClient(t, pace{freezesAt: time.Second + time.Millisecond, thawsAt: time.Minute}, pace{})
+		var longest time.Duration
+		last := time.Now()
+		for _, err := range c.Watch(t.Context(), "lease", "v") {
+			if longest, last = max(longest, time.Since(last)), time.Now(); err != nil || last.Sub(nodes.began) > 3*time.Minute {
+				break
+			}
+		}
+		if longest > 750*time.Millisecond || !slices.Equal(nodes.asked, []int{0, 1, 0}) {
+			t.Errorf("it was silent for %v, and watched at nodes %v", longest, nodes.asked)
 		}
 	})
 }

@@ -50,7 +50,7 @@ type Applied struct {
 var errSiteStale = errors.New("the site is stale")
 
 // Watch follows a document from a version, or from a Reset if since is "". When its node fails, or
-// stays stale, it resumes at another, missing nothing and repeating nothing. It starts only at a node that has this client's writes.
+// stays stale, it resumes at another, missing nothing and repeating nothing, and later goes back. It starts only at a node that has this client's writes.
 // It ends with an error, when ctx does or a node refuses for good.
 func (c *Client) Watch(ctx context.Context, doc, since string) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
@@ -84,11 +84,16 @@ type watch struct {
 	every  time.Duration
 	yield  func(Event, error) bool
 	tries  int // since the last status that was not stale, so that the pauses do not grow with each restart of a node
+
+	hasEnough bool // the caller
 }
 
 func (w *watch) run(ctx context.Context) {
-	if err := w.client.retryCounting(ctx, w.doc, &w.tries, func(node string) error { return w.follow(ctx, node) }); err != nil {
-		w.yield(Event{}, err)
+	for !w.hasEnough {
+		if err := w.client.retryCounting(ctx, w.doc, &w.tries, func(node string) error { return w.follow(ctx, node) }); err != nil {
+			w.yield(Event{}, err)
+			return
+		}
 	}
 }
 
@@ -121,7 +126,7 @@ func (w *watch) note(event Event) {
 	*w.part = Range{event.From, event.From + length}
 }
 
-// follow returns nil only when the caller has had enough.
+// follow returns nil when the caller has had enough, or a nearer node is back.
 func (w *watch) follow(ctx context.Context, node string) error {
 	if err := w.client.awaitWrites(ctx, w.doc, node); err != nil {
 		return err
@@ -136,13 +141,14 @@ func (w *watch) follow(ctx context.Context, node string) error {
 	}
 	defer stream.Close()
 	stream.isWatch = true
+	home := w.client.newHoming(w.doc, node)
 	for lines, stale := bufio.NewReader(stream), 0; stale < 3 || len(w.client.nodes) == 1; {
 		event, err := readEvent(lines)
 		if err != nil {
 			return err
 		}
 		w.note(event)
-		if !w.yield(event, nil) {
+		if w.hasEnough = !w.yield(event, nil); w.hasEnough || home.isDue() {
 			return nil
 		}
 		// A change that waits for its time makes the stream stale, through no fault of the site's.

@@ -1,13 +1,14 @@
 """Nodes that leave a request unanswered."""
 
 from collections.abc import Iterator
+from itertools import groupby, islice
 from threading import Event
 from time import sleep
 
 import httpx
 import pytest
 
-from quillmesh import Client
+from quillmesh import Client, homing, nodes
 
 STATUS = b'event: status\ndata: {"version": "%s"}\n\n'
 
@@ -70,6 +71,31 @@ def test_a_watch_leaves_a_frozen_node(thaw: Event) -> None:
 
     events = Client("http://near, http://far", transport=httpx.MockTransport(answer)).watch("lease", since="v")
     assert [next(events).version, next(events).version] == ["near", "far"]
+
+
+def test_a_watch_goes_back_to_its_node_only_once_that_is_ready(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(homing, "SPREAD_SECONDS", 0)
+    for module in homing, nodes:
+        monkeypatch.setattr(module, "AVOID_SECONDS", 0.05)
+    questions: list[str] = []
+    watches: list[str] = []
+
+    def stream(host: str) -> Iterator[bytes]:
+        while True:
+            yield STATUS % host.encode()
+            sleep(0.01)
+
+    def answer(request: httpx.Request) -> httpx.Response:
+        (questions if request.url.path == "/readyz" else watches).append(request.url.host)
+        if request.url.host == "near" and questions.count("near") < 3:
+            return httpx.Response(503)
+        content = stream(request.url.host) if request.url.path.endswith("/watch") else b""
+        return httpx.Response(200, content=content, headers={"Content-Type": "text/event-stream"})
+
+    events = Client("http://near, http://far", transport=httpx.MockTransport(answer)).watch("lease", since="v")
+    places = groupby(event.version for event in islice(events, 3000))
+    assert [place for place, _ in islice(places, 2)] == ["far", "near"]
+    assert watches == ["near", "far", "near"]
 
 
 def test_an_answer_that_has_begun_is_not_given_up_for_another_node() -> None:

@@ -74,6 +74,11 @@ class Lookout:
                 known.verdict, known.judged_at = self._race(suspect), monotonic()
             return known.verdict
 
+    def is_ready(self, node: str) -> bool:
+        results: SimpleQueue[str | None] = SimpleQueue()
+        self._ask(node, False, results)
+        return results.get() is not None
+
     def _race(self, suspect: str) -> Verdict | None:
         known, runners = self._known[suspect], sorted(self._known, key=lambda node: node != suspect)
         results: SimpleQueue[str | None] = SimpleQueue()

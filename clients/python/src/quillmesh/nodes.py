@@ -56,6 +56,11 @@ class Nodes:
             nodes.sort(key=lambda node: node != owner)
         return nodes
 
+    def is_nearer_ready(self, node: str) -> bool:
+        """Asks the node that a new request would go to, if that is nearer than this one."""
+        order, best = list(self._failed_at), self._best_first("")[0]
+        return order.index(best) < order.index(node) and self._lookout.is_ready(best)
+
     def retry(self, attempt: Callable[[str], T], timeout: float, doc: str = "") -> T:
         """Makes an attempt at one node after another, until it succeeds or is refused for good."""
         deadline, rounds, uncertain = monotonic() + timeout, 0, False

@@ -10,6 +10,7 @@ from httpx_sse import EventSource
 
 from .api import EditPatch
 from .errors import Refused
+from .homing import Homing
 from .nodes import Nodes
 
 STALE_STATUSES = 3  # After so many in a row, another node is tried.
@@ -62,16 +63,17 @@ class Watch:
     def events(self) -> Generator[Event, None, None]:
         while True:
             node, connection, events = self.nodes.retry(self._connect, math.inf)
-            stale = 0
+            stale, home = 0, Homing(self.nodes, node)
             with connection, suppress(httpx.RequestError):
                 for event in events:
                     self._advance(event)
                     yield event
                     if event.kind == "status":
                         stale = stale + 1 if event.stale else 0
-                    if stale >= STALE_STATUSES and len(self.nodes) > 1:
+                    if (stale >= STALE_STATUSES and len(self.nodes) > 1) or home.is_due():
                         break
-            self.nodes.avoid(node)
+            if not home.is_ready:
+                self.nodes.avoid(node)
 
     def _connect(self, node: str) -> tuple[str, ExitStack, Iterator[Event]]:
         """Waits for the first event, so that a stream which ends at once is a failure like any other."""
