@@ -47,7 +47,9 @@ func (l *Lister) Serve(m *pb.RecordRequest, reply transfer.Reply) {
 			names, answer.Next, pageErr = tables.Page(m.From, limit)
 		}
 		answer.Documents, err = tables.Named(names)
-		return job.Result{Err: errors.Join(pageErr, err), Then: func() { reply(answer) }}
+		owners, ownersErr := tables.ErasedOwners(m.From)
+		answer.Documents = append(answer.Documents, owners...)
+		return job.Result{Err: errors.Join(pageErr, err, ownersErr), Then: func() { reply(answer) }}
 	})
 }
 

@@ -152,7 +152,7 @@ func (s *Set) AddRecords(m *pb.RecordReply, at Position) {
 	}
 	for _, doc := range m.Documents {
 		switch {
-		case doc.Tombstone != nil && (!s.isListed(doc.Name) || !l.ended && s.Erased(doc.Name)): // It may have been erased here on hearsay, with no position.
+		case doc.Tombstone != nil && !l.ended: // Even if it is listed: that site has dropped its companions, which earlier entries may need.
 			s.Erase(doc.Name, at)
 			s.NoteErasure(doc.Name, pb.Vector(doc.Tombstone.ErasedAt))
 		case s.isListed(doc.Name):
@@ -241,12 +241,16 @@ func (s *Set) Busiest() []string {
 	return mapped(docs[:min(len(docs), s.tuning.PageRecords/8)], (*Document).Name)
 }
 
-// Named reads the saved records and tombstones of some names. It is for a job.
+// Named reads the saved records and tombstones of some names. A companion that went with its owner has the owner's tombstone. It is for a job.
 func (t Tables) Named(names []string) (docs []*pb.NamedDocument, err error) {
 	for _, name := range names {
 		// An erasure replaces the record, so in the other order it could be missed.
 		record, err := t.Record(name)
 		buried, isErased, lastErr := t.tombstone(name)
+		if owner := ownerOf(name); record == nil && !isErased && lastErr == nil && owner != name {
+			name = owner
+			buried, isErased, lastErr = t.tombstone(owner)
+		}
 		switch {
 		case err != nil || lastErr != nil:
 			return nil, errors.Join(err, lastErr)
@@ -254,6 +258,19 @@ func (t Tables) Named(names []string) (docs []*pb.NamedDocument, err error) {
 			docs = append(docs, &pb.NamedDocument{Name: name, Tombstone: buried.proto()})
 		case record != nil:
 			docs = append(docs, &pb.NamedDocument{Name: name, Document: record})
+		}
+	}
+	return docs, nil
+}
+
+// ErasedOwners reads the tombstones that are before a name, and may cover companions after it. Call it once that name's page has been read.
+func (t Tables) ErasedOwners(from string) (docs []*pb.NamedDocument, err error) {
+	for length := 1; length < len(from); length++ {
+		buried, isErased, err := t.tombstone(from[:length])
+		if err != nil {
+			return nil, err
+		} else if isErased {
+			docs = append(docs, &pb.NamedDocument{Name: from[:length], Tombstone: buried.proto()})
 		}
 	}
 	return docs, nil

@@ -31,6 +31,8 @@ func (r *rig) answer(m *pb.RecordRequest) *pb.RecordReply {
 		names, reply.Next, _ = r.tables.Page(m.From, testPage)
 	}
 	reply.Documents, _ = r.tables.Named(names)
+	owners, _ := r.tables.ErasedOwners(m.From)
+	reply.Documents = append(reply.Documents, owners...)
 	return reply
 }
 
@@ -55,6 +57,30 @@ func TestNothingIsKnownOfANameUntilADonorHasAnswered(t *testing.T) {
 		r.AddRecords(donor.answer(r.TakeUnknown()), r)
 		if !r.Current(name, r) || (r.Get(name) != nil) != exists || (r.Get(ownerOf(name)) != nil) != exists || r.Erased(name) != donor.Erased(name) {
 			t.Errorf("%s is not as its donor has it", name)
+		}
+	}
+}
+
+// Entries from before the erasure may still be applied to the companion, so it must not pass for a name that never had a document.
+func TestACompanionThatGoesWithItsOwnerDuringAListingIsKnownAsErased(t *testing.T) {
+	for _, byName := range []bool{true, false} {
+		donor := newRig(t, 1<<30)
+		donor.apply("lease", "a:1", text.Patch{Insert: "x"})
+		donor.apply("lease~signed", "a:1", text.Patch{Insert: "x"})
+		for i := range 2 * testPage {
+			donor.apply(fmt.Sprint("lease-", i), "a:1", text.Patch{Insert: "x"})
+		}
+		r := donor.blankCopy()
+		r.AddRecords(donor.answer(r.NextPage()), r)
+		donor.eraseForGood("lease")
+		for byName && !r.Knows("lease~signed") {
+			r.AddRecords(donor.answer(r.TakeUnknown()), r)
+		}
+		for !byName && !r.listing.ended {
+			r.AddRecords(donor.answer(&pb.RecordRequest{Since: pb.Numbers(r.listing.since), From: r.listing.next}), r)
+		}
+		if !r.Erased("lease~signed") {
+			t.Errorf("asked by name: %v. The companion is not known as erased", byName)
 		}
 	}
 }
