@@ -97,3 +97,9 @@ A donor ignores a repeated fetch while any older large message is on its way to 
 That cause was found by reading, and no trace shows what became of the first answer.
 
 With one seed for that fault, the slowest of 21 starts was ready after 11.8 s before the change, and four took over 6 s. After it the slowest of 27 took 6.0 s. Each was one run, on busy cores, and the times include the cut.
+
+## A slow line is no lost answer
+
+`TestAWipedSiteOnAVeryNarrowLineIsSentOneCopy` failed three runs in ten, with 24 MB sent for 12. It did so whenever the site was refilled by a snapshot and not from the log, which quicker checkpoints had made likelier.
+A request was judged late by a guess of 4 MB/s, and the line had 2. Its new attempt made the donor send an answer that was already in the queue.
+While other answers come, a late request is now only a reminder, which the donor ignores if the answer is on its way. It becomes a new attempt once a window's worth of answers has passed it. Ten runs in ten then sent 14.0 to 14.6 MB.

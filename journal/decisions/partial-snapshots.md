@@ -61,6 +61,14 @@ With a million, 3 of 17,507 edits and 8 of 953 reads failed or were not answered
 
 So the limit on a shard's documents stays.
 
+## Erasures during a refill
+
+The simulator found two races, when other work moved its seeds. We did not check whether 0.3.1 has them, but their code is as old.
+
+- **A named version went with its document.** The donor erased both while the blank site was listing. It had a tombstone only under the document's name, which the blank site had already listed, and so ignored. The version then passed for a name that never existed, and an earlier entry for it stopped the node.
+  Now a tombstone counts whether or not its name is listed. A page also brings the tombstones of those earlier names that may cover its own. They are the prefixes of its first name.
+- **A paste was erased between its entry and its payload.** A site that has entered no view does not believe a donor's word of an erasure, so the entry waited in its inbox for ever: 2 seeds in 400. We did not make it believe, since it could belong to any cluster. It drops its inbox, as in an overflow, and starts again from what the donor has now.
+
 ## From the work that was held back
 
 These lines were written for [that patch](held-back.md), and describe it, not the product.

@@ -52,6 +52,13 @@ On three crowded cores at 500 edits/s, one run each, the slowest edit and the la
 The roofline for an edit is the 0.4 s that the rule waits, and then three round trips if the neighbour passes it on: 0.64 s at Varnholm and 0.72 s at Northmoor.
 For a watcher of a quiet document it is 0.7 s and two round trips.
 
+## Going back
+
+On twelve machines, watchers that had left a busy node stayed away for good, and their feeds were relayed at twice the cost. The editor already went home. The Go and Python watches did not.
+Every 10 to 30 s, such a watch now asks the nearer node whether it is ready, without waiting for the answer, and moves if it is. The spread keeps 10,000 watches from returning at once, which is what made them leave.
+
+We did not make clients slower to leave. A node that has answered nothing for 0.4 s is worth leaving, and the aim of a second has no room for more patience.
+
 ## What it does not do
 
 - The load shares one verdict among all of a node's simulated clients. Real clients each find out for themselves, so more edits take 0.4 s longer, but none takes more.

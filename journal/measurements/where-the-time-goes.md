@@ -134,7 +134,7 @@ At 50,000 the slowest edits' wait for a step fell from 23 / 48 / 50 to 4 / 13 / 
 
 The first run of the new nodes used the new load program too, whose clients leave a node that is silent. Its hosts stole more (up to 2.5 cores), so it is no fair pair. But it was worse than the earlier build: a node took 2.6 cores at 20,000, five of eight load machines had a slowest 1% of seconds or never at 50,000, and about 61,000 of 100,000 were acknowledged, by the progress lines.
 Watchers had hopped as 10,000 started at once, or while their own machine was starved, and stayed away from the shard's host. One node had 4,300 against 2,500, and their feeds were relayed. Edits that hop close their connections, and handshakes rose from 2 CPU-seconds to 22. Under the overload, shards also changed hosts.
-That is [`clients-hop-1`](../../docs/known-issues/clients-hop-1.md), and is not mended.
+That was `clients-hop-1`. [Watches now go back](../decisions/silent-nodes.md#going-back).
 
 ### Every machine loses power
 

@@ -107,10 +107,11 @@ func (m *control) deliver(r *Replica, from Address) {
 	if m.namesByNumbers() && (m.origin != r.origin() || r.installing()) {
 		return
 	}
-	if m.origin != r.origin() {
+	if m.origin != r.origin() && slices.ContainsFunc(m.chunks(), (*pb.Chunk).GetErased) {
 		for _, c := range m.chunks() {
 			c.Erased = false // A restore may have undone another timeline's erasure.
 		}
+		r.logs.DropInbox() // An entry there would wait for its payload for ever.
 	}
 	reply := func(answer proto.Message) { r.sendControl(answer, replyTo(m.body, from)) }
 	switch body := m.body.(type) {
