@@ -8,7 +8,7 @@ It attacked [loans, inquiries, trails and lanes](../decisions/one-busy-document.
 | --- | --- | --- |
 | Two sites could list different rivals for one version. c50ab937 has this too. | A rejected edit stands in as an empty one on the newest version, and that version passed for what its site had seen. Patches were then marked `told` too soon, and missed a later rival from that site. The batch was right, and `Apply` wrong. | `TestARejectedEditHidesNoConflictOfItsSite`, and seed 959 of `TestBatchesAgreeWithApply` |
 | A plain rewrite lost formatting that its site already had, if that came after its inquiry was answered and the text was still lent. | The answer was checked again only against a text at hand. It is now void unless its text had all the formatting that has been applied. | `TestARewriteKeepsFormattingThatIsNewerThanItsInquiry` |
-| A merge panicked, in one of about 2,000 further seeds. | A block's footprints were piled up by author, and one had outlasted its patch's record. Such a one now counts as nobody's. Why it stayed was not traced: probably its block split behind the sweep. | `TestAFootprintMayOutlastItsPatchsRecord` |
+| A merge panicked, in one of about 2,000 further seeds. | A block's footprints were piled up by author, and one had outlasted its patch's record. Such a one now counts as nobody's. [Its block had split under the sweep](../bugs/0.4/outlasting-footprint.md). | `TestNoFootprintOutlastsItsPatchsRecord` |
 | `bench overload` crashed at once. | Its light writers had no lookout. | the scenario's own |
 
 The first guess for seed 959 was that a partition found one rival too many. Comparing each patch's rivals after every batch showed that the other twin had one too few.

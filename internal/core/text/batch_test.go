@@ -155,9 +155,26 @@ func (w *twins) compare() {
 		}
 	}
 	w.inquire()
+	checkFootprintsHaveRecords(w.TB, d)
+	checkFootprintsHaveRecords(w.TB, w.twin)
 	for _, b := range w.twin.blocks {
 		if len(b.leaves) > w.limits.blockLeaves {
 			w.Fatalf("a block was left with %d leaves", len(b.leaves))
+		}
+	}
+}
+
+func checkFootprintsHaveRecords(t testing.TB, d *Doc) {
+	check := func(where string, l *footprintList) {
+		if first := d.patches.first(); l.oldest(first) != first {
+			t.Fatalf("%s has a footprint of patch %d, and the records begin at %d", where, l.oldest(first), first)
+		}
+	}
+	check("the document", &d.footprints)
+	for _, b := range d.blocks {
+		check("a block", &b.footprints)
+		for _, l := range b.leaves {
+			check("a leaf", &l.footprints)
 		}
 	}
 }
@@ -255,8 +272,8 @@ func TestARejectedEditHidesNoConflictOfItsSite(t *testing.T) {
 	}
 }
 
-// In this history a block's footprints are piled up after the record of one of their patches has been freed.
-func TestAFootprintMayOutlastItsPatchsRecord(t *testing.T) {
+// In this history a block splits while the sweep is in it, and its footprints are piled up after the sweep has freed records.
+func TestNoFootprintOutlastsItsPatchsRecord(t *testing.T) {
 	t.Parallel()
 	runBatches(t, 400428)
 }

@@ -22,11 +22,7 @@ func (t *patchTable) newPile(shape footprint, patches []patchID) pile {
 
 func (t *patchTable) extend(p *pile, patches ...patchID) {
 	for _, id := range patches {
-		var author authorCode
-		if !id.before(t.first()) { // A footprint may outlast its patch's record. No search goes back that far.
-			author = t.record(id).author()
-		}
-		if author != p.author {
+		if author := t.record(id).author(); author != p.author {
 			p.author, p.streak = author, 0
 		}
 		p.patches, p.streak = append(p.patches, id), p.streak+1

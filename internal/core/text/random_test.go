@@ -138,6 +138,7 @@ func (w *world) step(s mesh.Site) {
 	}
 	for w.IntN(4) > 0 && d.Tidy() {
 	}
+	checkFootprintsHaveRecords(w.TB, d)
 	switch w.IntN(25) {
 	case 0:
 		w.restart(s)

@@ -61,7 +61,7 @@ func (d *Doc) sweepStep() (more bool) {
 		work += p.nextLeaf()
 		if s.next.block == len(d.blocks) {
 			p.trim(&d.history)
-			d.footprints.dropBefore(p.folder.unsettled)
+			p.dropWideFootprints()
 			d.forget(s.done, &d.generations)
 			d.patches.forgetBefore(p.folder.oldest, &d.generations)
 			*s = sweep{previous: s.done, done: s.target, target: s.target}
@@ -144,6 +144,21 @@ func (p *purge) nextLeaf() (work int) {
 		}
 	}
 	return work + 2
+}
+
+// dropWideFootprints ends a sweep, before records are freed. A block that split while the sweep was in it has left a part behind the sweep,
+// whose end nextLeaf never came to.
+func (p *purge) dropWideFootprints() {
+	kept := p.folder.unsettled
+	if kept.before(p.folder.oldest) {
+		kept = p.folder.oldest
+	}
+	p.footprints.dropBefore(kept)
+	for _, b := range p.blocks {
+		if b.footprints.oldest(kept) != kept {
+			b.footprints.dropBefore(kept)
+		}
+	}
 }
 
 func (p *purge) trim(h *history) {
