@@ -27,7 +27,21 @@ type DocPage struct {
 
 // Find returns up to limit documents whose names sort beyond after, and whose name or title has all the words. It includes this client's own changes.
 func (c *Client) Find(ctx context.Context, words, after string, limit int) (DocPage, error) {
-	return c.find(ctx, setIfAny(url.Values{}, "q", words), after, limit)
+	return c.FindPage(ctx, DocQuery{Words: words, After: after, Limit: limit})
+}
+
+// DocQuery asks for a page of the list. The zero value asks for the first, by name.
+type DocQuery struct {
+	Words  string // that the name or the title must all have
+	Matter string
+	Order  string // "name", "title", or "changed" for the latest first
+	After  string // the Next of the page before
+	Limit  int
+}
+
+// FindPage is Find, in any order and for one matter too.
+func (c *Client) FindPage(ctx context.Context, q DocQuery) (DocPage, error) {
+	return c.find(ctx, setIfAny(setIfAny(setIfAny(url.Values{}, "q", q.Words), "matter", q.Matter), "order", q.Order), q.After, q.Limit)
 }
 
 // List gives the names of the documents, with all that have been created anywhere so far. It also returns the after of the next page, if any.

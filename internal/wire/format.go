@@ -43,6 +43,8 @@ const (
 	ClosedDaysApart
 	// PlacesByLoad is the plan by which a busy site evens out its nodes' work. It stores nothing, but neighbours must plan alike.
 	PlacesByLoad
+	// ListIndex is the index of names, titles and times, which an earlier build would neither keep up nor search.
+	ListIndex
 )
 
 // features is the one table of what each format turns on. A released format gets no more rows.
@@ -61,6 +63,7 @@ var features = map[Feature]struct {
 	Matters:         {"a matter, a refiling or a share that lets someone suggest", 13},
 	ClosedDaysApart: {"a checkpoint that writes each closed day once", 13},
 	PlacesByLoad:    {"placing shards by their load", 13},
+	ListIndex:       {"a list in another order than by name", 13},
 }
 
 // Format is the one that turns the feature on.

@@ -99,7 +99,11 @@ func (a *Adoption) InUse() []string {
 }
 
 // AddTo puts the records in the batch that installs the snapshot. The Set must then be opened afresh.
-func (a *Adoption) AddTo(batch *kv.Batch) {
+func (a *Adoption) AddTo(batch *kv.Batch) error {
+	list, err := a.tables.ListIndex().Update(batch, nil) // A tombstone's document leaves it with the rest.
+	if err != nil {
+		return err
+	}
 	for _, doc := range a.docs {
 		segments, listed := a.history.arrived[doc.Name]
 		for _, s := range segments {
@@ -108,12 +112,13 @@ func (a *Adoption) AddTo(batch *kv.Batch) {
 		if gap := doc.Document.Gap; listed && a.history.gaps[doc.Name] == nil && !a.hadGap[doc.Name] {
 			gap.After = gap.Through
 		}
-		a.tables.putRecord(batch, doc.Name, doc.Document)
+		a.tables.putRecord(batch, list, doc.Name, doc.Document)
 		a.tables.moveRows(batch, doc.Name, a.rows[doc.Name], rowsOf(doc.Document))
 	}
 	for _, doc := range a.erased {
 		a.tables.putTombstone(batch, doc.Name, tombstoneFrom(doc.Tombstone))
 	}
+	return nil
 }
 
 // History is the edits that the snapshot skips, for a replica that must have them before it installs that.

@@ -128,19 +128,11 @@ func (c *Changes) add(name string, changes []change.Change, version Version) {
 
 func (c *Changes) findUnsaved() {
 	s, wanted := c.set, c.isWanted
-	look := func(d *Document) {
+	s.eachUnsaved(func(d *Document) {
 		if changes := d.positions.Changes(wanted); len(changes) > 0 {
 			c.add(d.name, changes, d.VersionAt(d.Show()))
 		}
-	}
-	for _, d := range s.dirty {
-		look(d)
-	}
-	for _, d := range s.beingSaved {
-		if !d.isDirty && !d.erased {
-			look(d)
-		}
-	}
+	})
 	for name, t := range s.erasures.pending {
 		positions := t.positions(name)
 		c.add(name, positions.Changes(wanted), Version{})

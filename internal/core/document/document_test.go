@@ -62,7 +62,7 @@ func (r *rig) open(disk kv.Disk, memory int) {
 		return r.elapsed
 	}
 	set, err := Open(Config{
-		Tables: Tables{Disk: disk, Records: kv.Table("d"), Gaps: kv.Table("g"), Segments: kv.Table("h"), Data: kv.Table("k"), Index: kv.Table("I"), Listing: kv.Table("n"), Changes: kv.Table("C"), Tombstones: kv.Table("x"), Erasing: kv.Table("y"), Damage: new(chunk.Damage)}, Tuning: testTuning,
+		Tables: Tables{Disk: disk, Records: kv.Table("d"), Gaps: kv.Table("g"), Segments: kv.Table("h"), Data: kv.Table("k"), Index: kv.Table("I"), Listing: kv.Table("n"), Changes: kv.Table("C"), List: kv.Table("L"), Tombstones: kv.Table("x"), Erasing: kv.Table("y"), Damage: new(chunk.Damage)}, Tuning: testTuning,
 		Node: NewResources(memory, stopwatch), Start: r.jobs.Add, Fail: func(err error) { r.t.Fatal(err) }, Listener: r,
 	})
 	if err != nil {

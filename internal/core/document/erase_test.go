@@ -12,8 +12,8 @@ func TestErasingReachesEveryTable(t *testing.T) {
 	var tables Tables
 	var want []string
 	for field, value := range reflect.ValueOf(&tables).Elem().Fields() {
-		// Changes is not keyed by name: see TestTheIndexOfChangesHasOnlyTheLatestPositions.
-		if field.Type == reflect.TypeFor[kv.Table]() && !slices.Contains([]string{"Tombstones", "Erasing", "Listing", "Changes"}, field.Name) {
+		// Changes is not keyed by name: see TestTheIndexOfChangesHasOnlyTheLatestPositions. Nor is List: see TestAListFromTheIndexIsThatOfAScan.
+		if field.Type == reflect.TypeFor[kv.Table]() && !slices.Contains([]string{"Tombstones", "Erasing", "Listing", "Changes", "List"}, field.Name) {
 			value.SetBytes([]byte(field.Name))
 			want = append(want, field.Name)
 		}

@@ -8,6 +8,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/change"
 	"quillmesh.dev/quillmesh/internal/core/chunk"
+	"quillmesh.dev/quillmesh/internal/core/doclist"
 	"quillmesh.dev/quillmesh/internal/core/pb"
 	"quillmesh.dev/quillmesh/internal/core/setting"
 	"quillmesh.dev/quillmesh/internal/kv"
@@ -22,6 +23,7 @@ type Tables struct {
 	Segments kv.Table // by name and version: a pb.Segment
 	Data     kv.Table // the chunks
 	Index    kv.Table // by name: what package history has derived from the segments
+	List     kv.Table // what package doclist has derived from the records
 	Changes  kv.Table // by log and entry: a byte of change.Kinds, and a name. See change_index.go.
 
 	Tombstones kv.Table // by name: a pb.Tombstone
@@ -72,7 +74,8 @@ func (t Tables) eachRecord(from string, visit func(name string, m *pb.Document) 
 	return err
 }
 
-func (t Tables) putRecord(batch *kv.Batch, name string, m *pb.Document) {
+func (t Tables) putRecord(batch *kv.Batch, list *doclist.Update, name string, m *pb.Document) {
+	list.Put(entryOf(name, m))
 	batch.Set(t.Records.Named(name), pb.Encode(m))
 	if m.Gap != nil {
 		batch.Set(t.Gaps.Named(name), []byte{gapByte(m.Gap)})

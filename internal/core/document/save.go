@@ -2,10 +2,12 @@ package document
 
 import (
 	"errors"
+	"maps"
 	"slices"
 
 	"quillmesh.dev/quillmesh/internal/core/change"
 	"quillmesh.dev/quillmesh/internal/core/chunk"
+	"quillmesh.dev/quillmesh/internal/core/doclist"
 	"quillmesh.dev/quillmesh/internal/core/pb"
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -13,8 +15,11 @@ import (
 
 // Saving is the documents' part of one checkpoint.
 type Saving struct {
-	set  *Set
-	docs []saving
+	set        *Set
+	docs       []saving
+	erased     []string
+	tidied     *doclist.Progress // nil unless it takes a step of tidying the list's index
+	newlySaved int               // of the documents, since they came into memory
 	// Bytes is how much new history AddTo wrote.
 	Bytes int
 }
@@ -38,7 +43,7 @@ func (s *Set) WantsSave() bool { return s.saveWanted || s.gaps.worthSaving() }
 // BeginSave takes note of the documents as they are now. One checkpoint must finish before the next begins.
 // Old images are deleted only if dropImages is set, which it must not be while chunks are being copied from or to this disk.
 func (s *Set) BeginSave(dropImages bool) *Saving {
-	sv := &Saving{set: s, docs: make([]saving, len(s.dirty))}
+	sv := &Saving{set: s, docs: make([]saving, len(s.dirty)), erased: slices.Collect(maps.Keys(s.erasures.pending))}
 	dirty := s.dirty
 	s.dirty, s.beingSaved, s.saveWanted = nil, dirty, false
 	for i, d := range dirty {
@@ -50,6 +55,10 @@ func (s *Set) BeginSave(dropImages bool) *Saving {
 			closesGap: d.gap == nil && s.gaps.has(d.name), dropsImages: dropImages && d.oldImages && !d.imaging,
 		}
 		d.rows = sv.docs[i].rows
+		if !d.wasSaved {
+			d.wasSaved = true
+			sv.newlySaved++
+		}
 		d.isDirty, d.busy, d.beingSaved, d.unindexed = false, true, len(d.unsaved), nil
 		d.oldImages = d.oldImages && !sv.docs[i].dropsImages
 		if d.oldImages {
@@ -63,6 +72,10 @@ func (s *Set) BeginSave(dropImages bool) *Saving {
 // AddTo compresses the new history, and adds it and the records to the checkpoint's batch. It is for a job.
 func (sv *Saving) AddTo(batch *kv.Batch) error {
 	tables := sv.set.tables
+	list, err := sv.updateList(batch)
+	if err != nil {
+		return err
+	}
 	for i := range sv.docs {
 		d := &sv.docs[i]
 		for _, s := range d.replaced {
@@ -77,7 +90,7 @@ func (sv *Saving) AddTo(batch *kv.Batch) error {
 			batch.Set(tables.historyKey(d.name, s), pb.Encode(s.Proto()))
 		}
 		d.record.Manifest = d.manifest.extended(d.saved()).Proto()
-		tables.putRecord(batch, d.name, d.record)
+		tables.putRecord(batch, list, d.name, d.record)
 		tables.moveRows(batch, d.name, d.rowsBefore, d.rows)
 		if d.closesGap {
 			batch.Delete(tables.Gaps.Named(d.name))
@@ -109,6 +122,11 @@ func (sv *Saving) Payloads(visit func(chunk.ID)) {
 // Finish is called once the batch is on the disk.
 func (sv *Saving) Finish() {
 	sv.set.beingSaved = nil
+	sv.set.tidying.newlySaved += sv.newlySaved
+	if sv.tidied != nil {
+		sv.set.tidying.Progress = *sv.tidied
+		sv.set.endTidying()
+	}
 	if l := sv.set.listing; l != nil {
 		l.saved = true
 	}

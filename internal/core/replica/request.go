@@ -26,6 +26,7 @@ type (
 	Staleness   = service.Staleness
 	List        = service.List
 	Summaries   = service.Summaries
+	Search      = service.Search
 	Changes     = service.Changes
 	Announce    = service.Announce
 	Seen        = service.Seen

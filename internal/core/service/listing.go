@@ -25,6 +25,7 @@ func (get *Get) documents() []string             { return []string{get.Doc} }
 func (set *Set) documents() []string             { return []string{set.Doc} }
 func (request *PoolRequest) documents() []string { return []string{request.Doc} }
 func (q *Summaries) documents() []string         { return q.Docs }
+func (*Search) documents() []string              { return nil }
 func (*List) documents() []string                { return nil }
 func (*Staleness) documents() []string           { return nil }
 func (*Ledger) documents() []string              { return nil }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/dedup"
+	"quillmesh.dev/quillmesh/internal/core/doclist"
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/core/review"
@@ -138,6 +139,9 @@ type Summaries struct {
 	Reader string // if it is set, they say what that person has not seen
 }
 
+// Search asks for what a search of the list needs of this shard, and leaves the work to the caller.
+type Search struct{}
+
 // Ledger asks for this shard's charges of one day.
 type Ledger struct{ Day pool.Day }
 
@@ -183,17 +187,18 @@ type Answer struct {
 
 	ChangePage *ChangePage
 
-	Reading   *Reading
-	Past      *Past
-	Docs      []string
-	Summaries []document.Summary
-	Charges   *dedup.Ledger
-	Totals    pool.Totals
-	Hold      *pool.Hold // after a reservation
-	Receipt   string     // if that is a debt: what an edit gives as its Hold
-	Holds     *pool.HoldList
-	Erased    []string // see ErasedWithHolds
-	Budget    *pool.BudgetUse
+	Reading    *Reading
+	Past       *Past
+	Docs       []string
+	Summaries  []document.Summary
+	Searchable *doclist.Shard
+	Charges    *dedup.Ledger
+	Totals     pool.Totals
+	Hold       *pool.Hold // after a reservation
+	Receipt    string     // if that is a debt: what an edit gives as its Hold
+	Holds      *pool.HoldList
+	Erased     []string // see ErasedWithHolds
+	Budget     *pool.BudgetUse
 }
 
 // Reading is a document at one moment. It may be used on any goroutine.

@@ -1,14 +1,19 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"io"
+	"math"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/core/doclist"
 	"quillmesh.dev/quillmesh/internal/core/setting"
 	"quillmesh.dev/quillmesh/internal/front/gateway"
 	"quillmesh.dev/quillmesh/internal/identity/access"
 	"quillmesh.dev/quillmesh/internal/identity/auth"
+	"quillmesh.dev/quillmesh/internal/kv"
+	"quillmesh.dev/quillmesh/internal/kv/kvtest"
 	"quillmesh.dev/quillmesh/internal/node/policy"
 	"quillmesh.dev/quillmesh/internal/ops/admin"
 	"quillmesh.dev/quillmesh/internal/ops/dispatch"
@@ -145,6 +150,17 @@ func newServer(ctx context.Context, n fake, options Options) *server {
 
 	docs.ListOp.Substitute(t, func(ctx context.Context, q docs.ListQuery) ([]string, error) {
 		return n.List(ctx, q.Prefix, q.After, q.Limit)
+	})
+	docs.FindOp.Substitute(t, func(ctx context.Context, q doclist.Query) (found docs.Found, _ error) {
+		names, err := n.List(ctx, "", "", math.MaxInt)
+		summaries, lastErr := n.Summaries(ctx, names)
+		shard := doclist.Shard{Index: doclist.Index{Disk: kvtest.NewDisk(), Records: func(kv.Reader, string, func(doclist.Entry) bool) error { return nil }}}
+		for _, s := range summaries {
+			shard.Unsaved = append(shard.Unsaved, doclist.Entry{Name: s.Name, Title: s.Title, ChangedMS: s.ChangedMS})
+		}
+		search := doclist.NewSearch(q, ctx.Err)
+		err = cmp.Or(err, lastErr, search.Add(&shard))
+		return docs.Found{Entries: search.Found()}, err
 	})
 	docs.EditsOp.Substitute(t, func(ctx context.Context, q []docs.Edit) ([]docs.Outcome, error) { return n.Edits(ctx, q), nil })
 	docs.StalenessOp.Substitute(t, func(ctx context.Context, q docs.StalenessQuery) (time.Duration, error) {

@@ -6,9 +6,7 @@ import (
 	"time"
 	"unicode"
 
-	"golang.org/x/text/cases"
-	"golang.org/x/text/unicode/norm"
-
+	"quillmesh.dev/quillmesh/internal/core/doclist"
 	"quillmesh.dev/quillmesh/internal/core/setting"
 	"quillmesh.dev/quillmesh/internal/ops/admin"
 	"quillmesh.dev/quillmesh/internal/ops/docs"
@@ -33,13 +31,8 @@ func (s *server) listedOf(summary docs.Summary) listed {
 
 // matches reports whether each of the lower-case words is in the name or the title.
 func (doc listed) matches(words []string) bool {
-	text := doc.Name + " " + folded(doc.Title)
+	text := doc.Name + " " + doclist.Fold(doc.Title)
 	return !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(text, word) })
-}
-
-// folded is the same for words that differ only in their case, or in how their letters are encoded.
-func folded(words string) string {
-	return norm.NFKC.String(cases.Fold().String(norm.NFKD.String(words)))
 }
 
 type describedAnswer struct {

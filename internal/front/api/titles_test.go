@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"encoding/json"
 	"strings"
 	"testing"
 
@@ -33,6 +34,22 @@ func TestTitlesAndSearchAcrossRealSites(t *testing.T) {
 	s[1].shows("GET /v1/docs?q=M%C3%9CLLER+v2", `{"docs":[{"name":"spa","title":"Müller `)
 	s[1].shows("GET /v1/docs?q=spa&limit=1", `"next":"spa","stale":false}`)
 	s[1].shows("GET /v1/docs?q=spa&limit=1&after=spa", `{"docs":[{"name":"spa-2"}],"stale":false}`)
+	s[1].shows("GET /v1/docs?order=changed&limit=1", `{"docs":[{"name":"spa",`)
+	for order, want := range map[string]string{"name": "lease spa spa-2", "changed": "spa lease spa-2", "title": "lease spa spa-2"} {
+		var names []string
+		for page := (listAnswer{}); len(names) == 0 || page.Next != ""; names = append(names, page.Docs[0].Name) {
+			body := s[1].want("GET /v1/docs?limit=1&order="+order+"&after="+page.Next, "", 200).body
+			if page = (listAnswer{}); json.Unmarshal([]byte(body), &page) != nil || len(page.Docs) != 1 {
+				t.Fatalf("a page by %s is %s", order, body)
+			}
+		}
+		if strings.Join(names, " ") != want {
+			t.Errorf("the pages by %s have %v", order, names)
+		}
+	}
+	for _, query := range []string{"order=size", "order=changed&after=spa", "order=title&after=c5~spa", "order=changed&after=c5~", "q=%ff"} {
+		s[1].want("GET /v1/docs?"+query, "", 400)
+	}
 	s[0].want("PUT /v1/docs/spa/title", `{"title":"`+strings.Repeat("x", docs.MaxTitle+1)+`"}`, 400)
 	s[0].want("PUT /v1/docs/spa/title", `{"title":"`+strings.Repeat("x", docs.MaxTitle)+`"}`, 200)
 	s[0].want("GET /v1/docs/absent/title", "", 404)

@@ -1,6 +1,7 @@
 package access
 
 import (
+	"maps"
 	"slices"
 	"sync"
 
@@ -33,14 +34,32 @@ func (t *Table) sortedMatters() []string {
 	return s.order.ids
 }
 
+// ClosedTo gives documents that restrictions keep a credential's holder from reading. It takes time by the matters.
+func (t *Table) ClosedTo(g *auth.Grant) (closed Reach) {
+	for some := range slices.Chunk(t.sortedMatters(), mattersAtOnce) {
+		t.mu.RLock()
+		for _, id := range some {
+			if values := t.settings.valuesOf(id); isRestricted(values) && teamLevel(values, g.Name, g.Groups) == noAccess {
+				closed.Docs = append(closed.Docs, id+".*")
+			}
+		}
+		t.mu.RUnlock()
+	}
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	closed.Except = slices.Collect(maps.Keys(t.settings.filings)) // They may have left those matters.
+	return closed
+}
+
+// A long list must not hold up a change, and so the decisions that would queue behind that.
+const mattersAtOnce = 1000
+
 // Matters gives, in order, up to limit of the IDs beyond after that are wanted, and that a credential's holder may see.
 // A nil grant sees all.
 func (t *Table) Matters(g *auth.Grant, after string, limit int, wanted func(id, client string) bool) (ids []string) {
-	// A long list must not hold up a change, and so the decisions that would queue behind that.
-	const atOnce = 1000
 	all := t.sortedMatters()
 	first, _ := slices.BinarySearch(all, after+"\x00")
-	for some := range slices.Chunk(all[first:], atOnce) {
+	for some := range slices.Chunk(all[first:], mattersAtOnce) {
 		t.mu.RLock()
 		for _, id := range some {
 			if values := t.settings.valuesOf(id); len(values) > 0 && len(ids) < limit {

@@ -183,9 +183,16 @@ export class Client {
     this.written.set(doc, []);
   }
 
-  /** The documents, by name: all, or those whose name or title has all the words of `search`. `onStale` is called if the list may be old. */
-  documents(search?: string, onStale?: () => void): AsyncGenerator<Listed> {
-    return this.items("/v1/docs", "docs", { q: search, fresh: this.written.size > 0 || undefined }, undefined, onStale);
+  /**
+   * The documents: all, or those whose name or title has all the words of `search`. `onStale` is called if the list may be old.
+   * They come by name unless `options` gives another order, and a page of `limit` is fetched only once its first is wanted.
+   */
+  documents(
+    search?: string,
+    onStale?: () => void,
+    options: { order?: "name" | "title" | "changed"; matter?: string; limit?: number } = {},
+  ): AsyncGenerator<Listed> {
+    return this.items("/v1/docs", "docs", { ...options, q: search, fresh: this.written.size > 0 || undefined }, undefined, onStale);
   }
 
   async describe(doc: string, after?: string): Promise<Listed & { etag?: string }> {

@@ -5,23 +5,30 @@ import { goTo, showPage } from "../ui/frame";
 import { askForStart } from "../ui/matter-choice";
 import { displayName, mayEdit, type Visit } from "../ui/visit";
 import { chooseWordFile } from "../ui/word-files";
-import { nameFor, number, toTitle, when } from "../ui/words";
+import { nameFor, toTitle, when } from "../ui/words";
 import { signIn, signOut, whoAmI } from "./connect";
 import { drawCurtain } from "./curtain";
 import { staleNote } from "./stale";
 
 const rowsAtOnce = 200;
-/** The API lists by name, so all must be fetched to sort them otherwise. Beyond so many, the person has to search. */
-const mostFetched = 10_000;
 const afterKeyMs = 200;
 /** An open list asks this often whether its reader is still let in. A long one is read again less often, by this much for each thousand. */
 const recheckMs = 5000;
 
 const titleOf = (doc: Listed) => doc.title ?? doc.name;
-const orders: Record<string, (a: Listed, b: Listed) => number> = {
-  "Last changed": (a, b) => Date.parse(b.changed ?? "1970") - Date.parse(a.changed ?? "1970"),
-  Title: (a, b) => titleOf(a).localeCompare(titleOf(b), undefined, { numeric: true }),
+const orders = { "Last changed": "changed", Title: "title" } as const;
+/** A list that is whole is sorted here too, since the browser knows the reader's alphabet, and that 10 comes after 9. */
+const comparisons: Record<string, (a: Listed, b: Listed) => number> = {
+  changed: (a, b) => Date.parse(b.changed ?? "1970") - Date.parse(a.changed ?? "1970"),
+  title: (a, b) => titleOf(a).localeCompare(titleOf(b), undefined, { numeric: true }),
 };
+
+/** What the list shows: its first rows, for some words and in one order. */
+interface Shown {
+  words: string;
+  order: "changed" | "title";
+  rows: number;
+}
 
 /** The list of documents, with their titles and dates, and a search of those titles. */
 export async function showDocuments(visit: Visit): Promise<void> {
@@ -29,47 +36,65 @@ export async function showDocuments(visit: Visit): Promise<void> {
   const list = h("ul", { class: "documents" });
   const search = h("input", { type: "search", placeholder: "Search titles", "aria-label": "Search titles" });
   const order = h("select", { "aria-label": "Sort by" }, ...Object.keys(orders).map((name) => h("option", {}, name)));
-  const more = h("button", { hidden: true, "data-repeats": true, onclick: () => draw(list.childElementCount + rowsAtOnce) }, "Show more");
+  const more = h("button", { hidden: true, "data-repeats": true, onclick: () => reload(shown.rows + rowsAtOnce) }, "Show more");
   const note = h("p", { class: "lede", role: "status" });
   const stale = staleNote();
   let docs: Listed[] = [];
-  let searched = ""; // what `docs` were found by
+  let shown: Shown = { words: "", order: "changed", rows: rowsAtOnce };
+  let wanted = shown;
 
-  /** It gives nothing if the person has changed the search meanwhile. */
-  async function find(words: string, onStale?: () => void): Promise<Listed[] | undefined> {
-    const found: Listed[] = [];
-    for await (const doc of client.documents(words || undefined, onStale)) {
-      if (words !== search.value || found.push(doc) === mostFetched) break;
+  /** It gives the rows and some `beyond` them, or nothing if the person has asked for something else meanwhile. */
+  async function find(
+    asked: Shown,
+    onStale?: () => void,
+    by: Shown["order"] | "name" = asked.order,
+    beyond = 1,
+  ): Promise<Listed[] | undefined> {
+    const found = new Map<string, Listed>(); // A document that changes between two pages may be on both.
+    try {
+      for await (const doc of client.documents(asked.words || undefined, onStale, { order: by, limit: asked.rows + beyond })) {
+        if (asked !== wanted || found.set(doc.name, doc).size >= asked.rows + beyond) break;
+      }
+    } catch (error) {
+      if (by === "name" || !isFinal(error) || error.code !== "format_off") throw error;
+      return find(asked, onStale, "name", beyond); // The cluster is being upgraded, and has no other order yet.
     }
-    return words === search.value ? found : undefined;
+    return asked === wanted ? [...found.values()] : undefined;
   }
 
-  async function load(): Promise<void> {
-    const words = search.value;
-    const found = await find(words, stale.renew());
+  async function load(rows = rowsAtOnce): Promise<void> {
+    const asked = (wanted = { words: search.value, order: orders[order.value as keyof typeof orders], rows });
+    const found = await find(asked, stale.renew());
     if (!found) return;
-    [docs, searched] = [found, words];
-    note.textContent = found.length === mostFetched ? `These are the first ${number(mostFetched)} by name. Search for the others.` : "";
+    more.hidden = found.length <= rows;
+    [docs, shown] = [more.hidden ? found.sort(comparisons[asked.order]) : found.slice(0, rows), asked];
+    note.textContent = "";
     draw();
   }
 
-  function draw(rows = rowsAtOnce): void {
+  function reload(rows?: number): void {
+    load(rows).catch((error) => {
+      wanted = shown;
+      note.textContent = error.message;
+    });
+  }
+
+  function draw(): void {
     const unsaved = draftedDocuments(me);
-    const shown = docs.sort(orders[order.value]).slice(0, rows);
-    list.replaceChildren(...shown.map((doc) => row(doc, unsaved.includes(doc.name))));
-    more.hidden = docs.length <= rows;
+    list.replaceChildren(...docs.map((doc) => row(doc, unsaved.includes(doc.name))));
     if (docs.length === 0)
       list.append(h("li", { class: "empty" }, search.value ? "No title has those words." : "There are no documents yet."));
   }
 
-  /** It adds no row and keeps the order, so that nothing moves under the pointer without need. */
+  /** It adds no row and keeps the order, so that nothing moves under the pointer without need. It looks further, since others may have pushed a row down. */
   async function dropBarred(): Promise<void> {
+    if (wanted !== shown) return;
     const had = docs;
-    const found = await find(searched);
+    const found = await find(shown, undefined, shown.order, rowsAtOnce);
     if (!found || docs !== had) return;
     const names = new Set(found.map((doc) => doc.name));
     docs = had.filter((doc) => names.has(doc.name));
-    if (docs.length < had.length) draw(Math.max(rowsAtOnce, list.childElementCount));
+    if (docs.length < had.length) draw();
   }
 
   /** A page shows no more than its person may now read. */
@@ -91,9 +116,9 @@ export async function showDocuments(visit: Visit): Promise<void> {
   let timer: ReturnType<typeof setTimeout> | undefined;
   search.oninput = () => {
     clearTimeout(timer);
-    timer = setTimeout(() => load().catch((error) => (note.textContent = error.message)), afterKeyMs);
+    timer = setTimeout(() => reload(), afterKeyMs);
   };
-  order.onchange = () => draw();
+  order.onchange = () => reload();
   const account =
     me.secure &&
     h(
