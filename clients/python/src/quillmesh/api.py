@@ -1541,6 +1541,7 @@ class Calls(ABC):
         after: str | None = None,
         limit: int | None = None,
         q: str | None = None,
+        order: str | None = None,
         matter: str | None = None,
         author: str | None = None,
         fresh: bool | None = None,
@@ -1548,7 +1549,7 @@ class Calls(ABC):
         """List or search documents, in pages."""
         return cast(ListAnswer, self._call(
             "GET", "/v1/docs", {},
-            query={"after": after, "limit": limit, "q": q, "matter": matter, "author": author, "fresh": fresh},
+            query={"after": after, "limit": limit, "q": q, "order": order, "matter": matter, "author": author, "fresh": fresh},
             body={},
         ))
 
