@@ -45,6 +45,8 @@ const (
 	PlacesByLoad
 	// ShelvedDetails is a text's image in which the details of conflicts are only in the cold history.
 	ShelvedDetails
+	// ListIndex is the index of names, titles and times, which an earlier build would neither keep up nor search.
+	ListIndex
 )
 
 // features is the one table of what each format turns on. A released format gets no more rows.
@@ -64,6 +66,7 @@ var features = map[Feature]struct {
 	ClosedDaysApart: {"a checkpoint that writes each closed day once", 13},
 	PlacesByLoad:    {"placing shards by their load", 13},
 	ShelvedDetails:  {"keeping the details of conflicts on the disk", 13},
+	ListIndex:       {"a list in another order than by name", 13},
 }
 
 // Format is the one that turns the feature on.
