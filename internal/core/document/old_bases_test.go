@@ -124,7 +124,9 @@ func TestConflictsThatNobodySettlesTakeLittleMemoryAndAreAllListed(t *testing.T)
 	if heavy.LacksDetails() || !light.LacksDetails() || light.Weight() > heavy.Weight()*3/4 {
 		t.Errorf("the text weighs %d, and %d before format 13", light.Weight(), heavy.Weight())
 	}
-	r.checkConflicts()
+	if counted := light.Freeze().CountConflicts(light.Version(), 1<<30); counted != len(r.checkConflicts()) {
+		t.Errorf("%d conflicts were counted without their details", counted)
+	}
 }
 
 // The law: a Set that shelves details, saves, evicts and restarts at any moments lists and settles as a text does that keeps them.

@@ -264,7 +264,8 @@ func (w *world) sometimesSettle(s mesh.Site, e *Edit) {
 func (w *world) readConflicts(s mesh.Site, v mesh.Vector, from int) func(*Frozen) error {
 	var want []Conflict
 	var lastIDs []ConflictID
-	for _, c := range w.sites[s].model.conflictsAt(v) {
+	all := w.sites[s].model.conflictsAt(v)
+	for _, c := range all {
 		settled := slices.ContainsFunc(c.patches, func(p *modelPatch) bool { return len(p.settlers) > 0 })
 		if w.sites[s].doc.SettledSince(v, c.from, c.to) != settled {
 			w.Fatalf("SettledSince(%v, %d, %d) is not %v", v, c.from, c.to, settled)
@@ -275,6 +276,9 @@ func (w *world) readConflicts(s mesh.Site, v mesh.Vector, from int) func(*Frozen
 		}
 	}
 	return func(f *Frozen) error {
+		if got := f.CountConflicts(v, 1<<30); got != len(all) {
+			return fmt.Errorf("CountConflicts(%v) = %d, want %d", v, got, len(all))
+		}
 		if got := slices.Collect(f.Conflicts(v, from/2)); !reflect.DeepEqual(got, want) {
 			return fmt.Errorf("Conflicts(%v, %d) =\n%+v, want\n%+v", v, from/2, got, want)
 		}

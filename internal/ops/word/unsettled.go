@@ -48,7 +48,7 @@ func (o *Ops) ToCheck(ctx context.Context, doc, caller string, r *replica.Readin
 }
 
 func openConflict(r *replica.Reading) error {
-	if r.Text.HasConflicts(r.At) {
+	if r.Text.CountConflicts(r.At, 1) > 0 {
 		return problem.New(problem.Unsettled, "this document has a conflict that nobody has settled, so rival wordings would run together in the file: "+
 			"settle its conflicts, or add force=true")
 	}
