@@ -15,6 +15,7 @@ Each is a record of one build. The fixes that it led to stand, but its figures a
 
 - [After the first speed work of 0.4](after-the-first-speed-work.md): Hot, Firm and Peak beside 0.3.1, in three alternate runs.
 - [Where the time goes](where-the-time-goes.md): Firm at full size on twelve machines, phase by phase, beside the limit.
+- [Firm for ten minutes](firm-for-ten-minutes.md): what a long run on twelve machines showed that short ones hid, and what the machines alone cost.
 - [All the speed work together, under faults](check-of-the-whole.md): a record of clients' requests, with each new path forced and counted.
 - [The baseline](baseline.md) and [the scenarios' first runs](bench-first-runs.md): where the figures started.
 - [Figures after the path was shortened](figures-after-one-trip.md): Peak, Day, Hot, overload and a return, beside 0.2.

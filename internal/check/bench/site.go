@@ -47,7 +47,7 @@ func (r *run) connect(targets []Site) error {
 			return errors.New("the CA holds no PEM certificate")
 		}
 	}
-	r.http = &http.Client{Transport: &http.Transport{TLSClientConfig: config, MaxIdleConnsPerHost: atOnce, MaxIdleConns: atOnce, IdleConnTimeout: idleLimit}}
+	r.http = &http.Client{Transport: newTransport(config)}
 	for i, target := range targets {
 		s, err := r.newSite(i, target, config)
 		if err != nil {
