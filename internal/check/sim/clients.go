@@ -145,7 +145,7 @@ func (e *edit) pending() *pendingRequest {
 
 // act is one thing that some client does.
 func (w *World) act() {
-	doc := pick(w, w.setup.Docs...)
+	doc := pick(w, w.docsInUse()...)
 	d := w.docs[doc]
 	switch n := w.rand.IntN(100); {
 	case len(d.readings) == 0:

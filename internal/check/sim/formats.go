@@ -79,7 +79,7 @@ const laterField = "\xc2\x3e\x0d~laterformat~"
 
 // readStamp is how a process starts.
 func (p *process) readStamp() {
-	if p.w.setup.Follows {
+	if p.w.setup.Follows || p.w.setup.Returns {
 		p.shared.Format.TurnOn(wire.Events.Format())
 	}
 	if stamp, _ := p.disk.Get(stampKey); stamp != nil {

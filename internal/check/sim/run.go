@@ -84,6 +84,9 @@ func (w *World) runPhases(seed uint64) {
 	if w.setup.Follows {
 		phases = append(phases, w.auditFollowers)
 	}
+	if w.setup.Returns {
+		phases = append(phases, w.auditLists)
+	}
 	if w.setup.Upgrades {
 		phases = append(phases, w.auditFormats)
 	}
@@ -119,6 +122,9 @@ const slowTextSeeds = exitSeeds / 2
 
 // drawSetup shrinks every size and window, so that a run of seconds meets what takes a real cluster hours.
 func drawSetup(seed uint64) Setup {
+	if seed >= returnSeeds {
+		return drawReturns(seed)
+	}
 	if listsRecords(seed) {
 		return drawListing(seed)
 	}
@@ -199,6 +205,9 @@ func (w *World) chaos(d time.Duration, calm bool) {
 	}
 	if w.setup.Listings {
 		chosen = append(chosen, (*World).wipe, (*World).wipe)
+	}
+	if w.setup.Returns {
+		chosen = append(chosen, (*World).crash, (*World).isolate)
 	}
 	if calm {
 		chosen = pick(w, nil, []func(*World){(*World).move}) // a planned move loses no site

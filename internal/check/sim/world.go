@@ -18,6 +18,8 @@ import (
 
 // World is one simulated cluster, with its network, its clients and its clock.
 type World struct {
+	returns ReturnCoverage
+
 	Traced HistoryCoverage
 
 	setup     Setup
@@ -58,6 +60,7 @@ type Setup struct {
 	Dry          bool     // the others have spent their share, so that the sites can see the pool run out
 	Exits        bool     // processes are reported to have ended, truly or not
 	Seals        bool     // a process that is killed leaves a seal
+	Returns      bool     // documents are made all the time, and a stale disk lists those that it has missed
 	Listings     bool     // snapshots may be partial, and sites are often wiped
 	LosesNotices bool     // every notice of bounds is lost
 	Erases       bool     // clients also make, hold and erase documents of their own

@@ -44,7 +44,7 @@ func (l *Lister) Serve(m *pb.RecordRequest, reply transfer.Reply) {
 		var pageErr, err error
 		answer, names := &pb.RecordReply{Request: m}, m.Names
 		if len(names) == 0 {
-			names, answer.Next, pageErr = tables.Page(m.From, limit)
+			names, answer.Next, pageErr = tables.Page(m.From, limit, pb.Vector(m.ChangedAfter))
 		}
 		answer.Documents, err = tables.Named(names)
 		owners, ownersErr := tables.ErasedOwners(m.From)

@@ -28,7 +28,7 @@ func newLister(t *testing.T, saved uint64, listing bool) *Lister {
 	tables := document.Tables{Disk: disk, Records: kv.Table("d"), Gaps: kv.Table("g"), Listing: kv.Table("n"), Changes: kv.Table("C"), Tombstones: kv.Table("x"), Erasing: kv.Table("y")}
 	if listing {
 		var batch kv.Batch
-		tables.BeginListing(&batch, mesh.Vector{saved})
+		tables.BeginListing(&batch, &pb.Snapshot{Applied: pb.Numbers(mesh.Vector{saved})})
 		disk.Commit(batch)
 	}
 	machine, err := state.Open(state.Config{

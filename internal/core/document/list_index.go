@@ -5,8 +5,6 @@ import (
 	"maps"
 	"slices"
 
-	"google.golang.org/protobuf/encoding/protowire"
-
 	"quillmesh.dev/quillmesh/internal/core/doclist"
 	"quillmesh.dev/quillmesh/internal/core/pb"
 	"quillmesh.dev/quillmesh/internal/kv"
@@ -20,34 +18,12 @@ func (t Tables) ListIndex() doclist.Index {
 func (t Tables) eachEntry(disk kv.Reader, from string, visit func(doclist.Entry) bool) error {
 	var malformed error
 	err := disk.Scan(t.Records.Named(from), t.Records.End(), func(key, row []byte) bool {
-		var e doclist.Entry
-		e, malformed = decodeEntry(t.Records.NameOf(key), row)
-		return malformed == nil && visit(e)
+		var m *pb.Document
+		name := t.Records.NameOf(key)
+		m, malformed = decodeFields(name, row, titlesField, changedField)
+		return malformed == nil && visit(entryOf(name, m))
 	})
 	return cmp.Or(malformed, err)
-}
-
-func fieldOfRecord(name string) protowire.Number {
-	return new(pb.Document).ProtoReflect().Descriptor().Fields().ByTextName(name).Number()
-}
-
-var titlesField, changedField = fieldOfRecord("titles"), fieldOfRecord("changed_unix_milliseconds")
-
-// decodeEntry passes over the rest of a record, which would take most of the time.
-func decodeEntry(name string, row []byte) (doclist.Entry, error) {
-	wanted := make([]byte, 0, 2*MaxTitle)
-	for len(row) > 0 {
-		field, _, length := protowire.ConsumeField(row)
-		if length < 0 {
-			return doclist.Entry{}, kv.Damaged("document "+name, protowire.ParseError(length))
-		}
-		if field == titlesField || field == changedField {
-			wanted = append(wanted, row[:length]...)
-		}
-		row = row[length:]
-	}
-	m, err := decodeRecord(name, wanted)
-	return entryOf(name, m), err
 }
 
 func entryOf(name string, saved *pb.Document) doclist.Entry {

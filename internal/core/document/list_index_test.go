@@ -112,7 +112,7 @@ func (r *listRig) checkpoint(meanwhile func()) {
 
 // installOn moves the rig to a disk that has the given entries, by a whole snapshot.
 func (r *listRig) installOn(disk kv.Disk, since mesh.Vector) {
-	docs, err := r.tables.ChangedSince(since, nil)
+	docs, _, err := r.tables.ChangedSince(Missed{Since: since})
 	r.must(err)
 	r.open(disk, r.node.limit)
 	adoption, err := r.tables.Adopt(docs)
@@ -129,7 +129,7 @@ func (r *listRig) refill() {
 	for !r.listing.ended {
 		r.tuning.PageRecords = 1 << 20 // No texts are copied, and the pages must not wait for them.
 		reply := donor.answer(r.NextPage())
-		names, next, err := donor.tables.Page(reply.Request.From, 300)
+		names, next, err := donor.tables.Page(reply.Request.From, 300, mesh.Vector{})
 		r.must(err)
 		reply.Next = next
 		reply.Documents, err = donor.tables.Named(names)

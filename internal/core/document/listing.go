@@ -14,6 +14,7 @@ import (
 
 // A blank disk may start from a partial snapshot, which has only a few of a large shard's records. The rest are listed afterwards,
 // page by page, and any that an entry or a request needs sooner is asked for by name. Until then nothing is known of that name.
+// A stale disk does the same for the documents that it has never had, if they are many. Its other records are right as of the snapshot.
 //
 // The law: no entry is applied to a name, and no request about it is answered, before another site has said what it has under that name.
 // That site has moved on, so its record may be ahead: it holds entries that are committed here, and not yet applied.
@@ -22,6 +23,8 @@ import (
 // listing is what a Set knows of the records that it lacks.
 type listing struct {
 	since     mesh.Vector // the entries that the snapshot had applied
+	lacksFrom mesh.Vector // no record that it lacks was last changed within these entries
+	lacking   int         // about how many it lacked at first, or 0 for nearly all
 	next      string      // all the names before this have been listed
 	ended     bool        // and so have all others
 	through   mesh.Vector // the entries that the listed records hold
@@ -33,25 +36,42 @@ type listing struct {
 	wanted []string // those of asked that TakeUnknown has not reported
 }
 
-func (s *Set) loadListing() error {
-	row, err := s.tables.Disk.Get(s.tables.Listing)
+// savedListing is nil if the disk has every record.
+func (t Tables) savedListing() (*pb.Listing, error) {
+	row, err := t.Disk.Get(t.Listing)
 	if row == nil {
-		return err
+		return nil, err
 	}
-	var m pb.Listing
-	if err := proto.Unmarshal(row, &m); err != nil {
-		return kv.Damaged("listing", err)
+	m := new(pb.Listing)
+	if err := proto.Unmarshal(row, m); err != nil {
+		return nil, kv.Damaged("listing", err)
+	}
+	return m, nil
+}
+
+func (s *Set) loadListing() error {
+	m, err := s.tables.savedListing()
+	if m == nil {
+		return err
 	}
 	s.listing = &listing{
 		since: pb.Vector(m.Since), next: m.Next, ended: m.Ended, through: pb.Vector(m.Through), documents: int(m.Documents),
+		lacksFrom: pb.Vector(m.LacksFrom), lacking: int(m.Lacking),
 		absent: map[string]bool{}, asked: map[string]bool{},
 	}
 	return nil
 }
 
 // BeginListing adds to the batch that installs a partial snapshot the note that records are missing.
-func (t Tables) BeginListing(batch *kv.Batch, applied mesh.Vector) {
-	batch.Set(t.Listing, pb.Encode(&pb.Listing{Since: pb.Numbers(applied)}))
+// A listing that is under way begins again, since the names that it has passed may have documents now.
+func (t Tables) BeginListing(batch *kv.Batch, m *pb.Snapshot) error {
+	l := &pb.Listing{Since: m.Applied, LacksFrom: m.NewAfter, Lacking: m.LeftOut}
+	earlier, err := t.savedListing()
+	if earlier != nil {
+		l.LacksFrom, l.Lacking = pb.Numbers(pb.Vector(earlier.LacksFrom).Meet(pb.Vector(m.NewAfter))), 0
+	}
+	batch.Set(t.Listing, pb.Encode(l))
+	return err
 }
 
 // Listing reports whether this disk may lack some documents' records.
@@ -62,7 +82,7 @@ func (s *Set) Unlisted(documents int) int {
 	if s.listing == nil || s.listing.ended {
 		return 0
 	}
-	return max(documents-s.listing.documents, 0)
+	return max(cmp.Or(s.listing.lacking, documents)-s.listing.documents, 0)
 }
 
 // ListedThrough is the entries that the records hold, if they may be ahead of those applied.
@@ -141,7 +161,14 @@ func (s *Set) NextPage() *pb.RecordRequest {
 	if l.ended || lacking > s.tuning.PageRecords || lacking > 0 && s.node.records.Full() {
 		return nil
 	}
-	return &pb.RecordRequest{Since: pb.Numbers(l.since), From: l.next}
+	return &pb.RecordRequest{Since: pb.Numbers(l.since), From: l.next, ChangedAfter: numbersIfAny(l.lacksFrom)}
+}
+
+func numbersIfAny(v mesh.Vector) []uint64 {
+	if v == (mesh.Vector{}) {
+		return nil
+	}
+	return pb.Numbers(v)
 }
 
 // AddRecords takes in another site's answer. All the entries that its records hold must be committed here.
@@ -213,6 +240,7 @@ func (s *Set) SaveListing(batch *kv.Batch, at Position) (finish func()) {
 	case l != nil:
 		batch.Set(s.tables.Listing, pb.Encode(&pb.Listing{
 			Since: pb.Numbers(l.since), Next: l.next, Ended: l.ended, Through: pb.Numbers(l.through), Documents: uint64(l.documents),
+			LacksFrom: numbersIfAny(l.lacksFrom), Lacking: uint64(l.lacking),
 		}))
 	}
 	return func() {}
@@ -276,18 +304,38 @@ func (t Tables) ErasedOwners(from string) (docs []*pb.NamedDocument, err error) 
 	return docs, nil
 }
 
+// readsPerListed bounds the work of a page whose asker has most of the records.
+const readsPerListed = 64
+
 // Page lists up to limit names of records and tombstones from the given one on, and the name that follows them, if any does. It is for a job.
-func (t Tables) Page(from string, limit int) (names []string, next string, err error) {
-	for _, table := range []kv.Table{t.Records, t.Tombstones} {
-		end := len(names) + limit
-		err = errors.Join(err, t.Disk.Keys(table.Named(from), table.End(), func(key []byte) bool {
-			names = append(names, table.NameOf(key))
-			return len(names) <= end
-		}))
+// It passes over the records that were last changed within some entries, unless those are none.
+func (t Tables) Page(from string, limit int, changedAfter mesh.Vector) (names []string, next string, err error) {
+	reads := 0
+	var malformed error
+	// Records come first, since an erasure replaces one with a tombstone.
+	err = t.Disk.Scan(t.Records.Named(from), t.Records.End(), func(key, row []byte) bool {
+		if reads++; len(names) == limit || reads > readsPerListed*limit {
+			next = t.Records.NameOf(key)
+			return false
+		}
+		var m *pb.Document
+		m, malformed = decodeFields("in a listing", row, touchedField)
+		if changedAfter == (mesh.Vector{}) || !changedAfter.Includes(pb.Vector(m.GetTouched())) {
+			names = append(names, t.Records.NameOf(key))
+		}
+		return malformed == nil
+	})
+	to, end := t.Tombstones.End(), len(names)+limit
+	if next != "" {
+		to = t.Tombstones.Named(next)
 	}
+	err = errors.Join(err, malformed, t.Disk.Keys(t.Tombstones.Named(from), to, func(key []byte) bool {
+		names = append(names, t.Tombstones.NameOf(key))
+		return len(names) <= end
+	}))
 	slices.Sort(names)
 	if names = slices.Compact(names); len(names) > limit {
 		return names[:limit], names[limit], err
 	}
-	return names, "", err
+	return names, next, err
 }

@@ -18,7 +18,7 @@ func (r *rig) blankCopy() *rig {
 	r.save()
 	blank := newRig(r.t, 1<<30)
 	var batch kv.Batch
-	blank.tables.BeginListing(&batch, r.applied)
+	blank.tables.BeginListing(&batch, &pb.Snapshot{Applied: pb.Numbers(r.applied)})
 	blank.tables.Disk.Commit(batch)
 	blank.restart()
 	blank.applied, blank.tuning.PageRecords = r.applied, testPage
@@ -28,7 +28,7 @@ func (r *rig) blankCopy() *rig {
 func (r *rig) answer(m *pb.RecordRequest) *pb.RecordReply {
 	reply, names := &pb.RecordReply{Request: m}, m.Names
 	if names == nil {
-		names, reply.Next, _ = r.tables.Page(m.From, testPage)
+		names, reply.Next, _ = r.tables.Page(m.From, testPage, pb.Vector(m.ChangedAfter))
 	}
 	reply.Documents, _ = r.tables.Named(names)
 	owners, _ := r.tables.ErasedOwners(m.From)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"quillmesh.dev/quillmesh/internal/core/change"
@@ -60,6 +61,28 @@ func decodeRecord(name string, row []byte) (*pb.Document, error) {
 	return m, nil
 }
 
+func fieldOfRecord(name string) protowire.Number {
+	return new(pb.Document).ProtoReflect().Descriptor().Fields().ByTextName(name).Number()
+}
+
+var titlesField, changedField, touchedField = fieldOfRecord("titles"), fieldOfRecord("changed_unix_milliseconds"), fieldOfRecord("touched")
+
+// decodeFields passes over the rest of a record, which would take most of the time.
+func decodeFields(name string, row []byte, fields ...protowire.Number) (*pb.Document, error) {
+	wanted := make([]byte, 0, 128)
+	for len(row) > 0 {
+		field, _, length := protowire.ConsumeField(row)
+		if length < 0 {
+			return nil, kv.Damaged("document "+name, protowire.ParseError(length))
+		}
+		if slices.Contains(fields, field) {
+			wanted = append(wanted, row[:length]...)
+		}
+		row = row[length:]
+	}
+	return decodeRecord(name, wanted)
+}
+
 // eachRecord visits the saved records whose names sort from the given one on, until visit returns false.
 func (t Tables) eachRecord(from string, visit func(name string, m *pb.Document) bool) error {
 	var malformed error
@@ -103,6 +126,7 @@ func gapByte(gap *pb.Document_Gap) byte {
 type record struct {
 	version mesh.Vector // counts the edits applied from each site, whether or not they have been merged
 	touched mesh.Vector // the shard's applied entries when it last changed
+	born    mesh.Vector // the first entry of each log that would have made it, or 0. All are 0 if that is not known.
 	window  window
 	forks   forks
 	// legalHold has, for each site, the number of its entry that placed a hold which is still in force, or 0.
@@ -197,6 +221,9 @@ func (r *record) proto(s session, now mesh.Instant) *pb.Document {
 	if r.legalHold != (mesh.Vector{}) {
 		m.LegalHold = pb.Numbers(r.legalHold)
 	}
+	if r.born != (mesh.Vector{}) {
+		m.Born = pb.Numbers(r.born)
+	}
 	if r.gap != nil {
 		m.Gap = r.gap.proto()
 	}
@@ -208,7 +235,7 @@ func recordFrom(m *pb.Document, s session) record {
 		version: pb.Vector(m.GetVersion()), touched: pb.Vector(m.GetTouched()), window: windowFrom(m, s),
 		forks: mapped(m.GetForks(), forkFrom), manifest: ManifestFrom(m.GetManifest()), weight: int(m.GetWeight()),
 	}
-	r.legalHold = pb.Vector(m.GetLegalHold())
+	r.legalHold, r.born = pb.Vector(m.GetLegalHold()), pb.Vector(m.GetBorn())
 	r.titles, r.changedMS = mapped(m.GetTitles(), titleFrom), m.GetChangedUnixMilliseconds()
 	r.settings, r.races = setting.RegistersFrom(m.GetSettings()), racesFrom(m)
 	r.positions, r.visits = change.PositionsFrom(m), mapped(m.GetVisits(), visitFrom)

@@ -1,7 +1,6 @@
 package document
 
 import (
-	"errors"
 	"maps"
 	"slices"
 
@@ -10,7 +9,6 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/doclist"
 	"quillmesh.dev/quillmesh/internal/core/pb"
 	"quillmesh.dev/quillmesh/internal/kv"
-	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
 // Saving is the documents' part of one checkpoint.
@@ -144,22 +142,6 @@ func (sv *Saving) Finish() {
 			sv.set.grown = append(sv.set.grown, d.name)
 		}
 	}
-}
-
-// ChangedSince reads the saved records and tombstones of the documents that have changed since the given entries, for a snapshot.
-func (t Tables) ChangedSince(since mesh.Vector, inUse map[string]bool) (docs []*pb.NamedDocument, err error) {
-	err = t.eachRecord("", func(name string, m *pb.Document) bool {
-		if !since.Includes(pb.Vector(m.Touched)) {
-			docs = append(docs, &pb.NamedDocument{Name: name, Document: m, InUse: inUse[name]})
-		}
-		return true
-	})
-	err = errors.Join(err, t.eachTombstone(t.Tombstones, func(name string, buried tombstone) {
-		if !since.Includes(buried.touched) {
-			docs = append(docs, &pb.NamedDocument{Name: name, Tombstone: buried.proto()})
-		}
-	}))
-	return docs, err
 }
 
 // InUse names the documents whose texts are in memory.

@@ -279,9 +279,11 @@ type Document struct {
 	// Those that have yet to be checked.
 	Races []*Document_Race `protobuf:"bytes,71,rep,name=races,proto3" json:"races,omitempty"`
 	// The position of the kind that every edit has.
-	ChangedAt     []uint64             `protobuf:"varint,90,rep,packed,name=changed_at,json=changedAt,proto3" json:"changed_at,omitempty"`
-	Positions     []*Document_Position `protobuf:"bytes,91,rep,name=positions,proto3" json:"positions,omitempty"`
-	Visits        []*Document_Visit    `protobuf:"bytes,92,rep,name=visits,proto3" json:"visits,omitempty"`
+	ChangedAt []uint64             `protobuf:"varint,90,rep,packed,name=changed_at,json=changedAt,proto3" json:"changed_at,omitempty"`
+	Positions []*Document_Position `protobuf:"bytes,91,rep,name=positions,proto3" json:"positions,omitempty"`
+	Visits    []*Document_Visit    `protobuf:"bytes,92,rep,name=visits,proto3" json:"visits,omitempty"`
+	// The first entry of each log that would have made the document, or 0. Empty if that is not known.
+	Born          []uint64 `protobuf:"varint,72,rep,packed,name=born,proto3" json:"born,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -452,6 +454,13 @@ func (x *Document) GetPositions() []*Document_Position {
 func (x *Document) GetVisits() []*Document_Visit {
 	if x != nil {
 		return x.Visits
+	}
+	return nil
+}
+
+func (x *Document) GetBorn() []uint64 {
+	if x != nil {
+		return x.Born
 	}
 	return nil
 }
@@ -928,7 +937,9 @@ type SnapshotRequest struct {
 	Since   []uint64 `protobuf:"varint,2,rep,packed,name=since,proto3" json:"since,omitempty"`
 	Applied []uint64 `protobuf:"varint,3,rep,packed,name=applied,proto3" json:"applied,omitempty"`
 	// The asker's disk is blank, and it can list the records afterwards.
-	MayBePartial  bool `protobuf:"varint,4,opt,name=may_be_partial,json=mayBePartial,proto3" json:"may_be_partial,omitempty"`
+	MayBePartial bool `protobuf:"varint,4,opt,name=may_be_partial,json=mayBePartial,proto3" json:"may_be_partial,omitempty"`
+	// The asker can list afterwards the documents that none of the applied entries has made.
+	MayLackNew    bool `protobuf:"varint,70,opt,name=may_lack_new,json=mayLackNew,proto3" json:"may_lack_new,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -991,6 +1002,13 @@ func (x *SnapshotRequest) GetMayBePartial() bool {
 	return false
 }
 
+func (x *SnapshotRequest) GetMayLackNew() bool {
+	if x != nil {
+		return x.MayLackNew
+	}
+	return false
+}
+
 // Snapshot is a donor's checkpoint, without the chunks, and its log beyond that.
 type Snapshot struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1003,7 +1021,10 @@ type Snapshot struct {
 	State     []byte           `protobuf:"bytes,6,opt,name=state,proto3" json:"state,omitempty"`
 	Documents []*NamedDocument `protobuf:"bytes,7,rep,name=documents,proto3" json:"documents,omitempty"`
 	// Those are only the busiest.
-	Partial       bool `protobuf:"varint,8,opt,name=partial,proto3" json:"partial,omitempty"`
+	Partial bool `protobuf:"varint,8,opt,name=partial,proto3" json:"partial,omitempty"`
+	// About how many documents it leaves out, though it is not partial. None of these entries has made any of them.
+	LeftOut       uint64   `protobuf:"varint,70,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
+	NewAfter      []uint64 `protobuf:"varint,71,rep,packed,name=new_after,json=newAfter,proto3" json:"new_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1094,6 +1115,20 @@ func (x *Snapshot) GetPartial() bool {
 	return false
 }
 
+func (x *Snapshot) GetLeftOut() uint64 {
+	if x != nil {
+		return x.LeftOut
+	}
+	return 0
+}
+
+func (x *Snapshot) GetNewAfter() []uint64 {
+	if x != nil {
+		return x.NewAfter
+	}
+	return nil
+}
+
 // Listing is on a disk for as long as that lacks some of the records that a partial snapshot left out.
 type Listing struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1105,7 +1140,11 @@ type Listing struct {
 	// The entries that the listed records hold.
 	Through []uint64 `protobuf:"varint,4,rep,packed,name=through,proto3" json:"through,omitempty"`
 	// How many documents the pages have had.
-	Documents     uint64 `protobuf:"varint,5,opt,name=documents,proto3" json:"documents,omitempty"`
+	Documents uint64 `protobuf:"varint,5,opt,name=documents,proto3" json:"documents,omitempty"`
+	// No record that the disk lacks was last changed within these entries.
+	LacksFrom []uint64 `protobuf:"varint,70,rep,packed,name=lacks_from,json=lacksFrom,proto3" json:"lacks_from,omitempty"`
+	// About how many it lacked at first, or 0 for nearly all.
+	Lacking       uint64 `protobuf:"varint,71,opt,name=lacking,proto3" json:"lacking,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1175,13 +1214,29 @@ func (x *Listing) GetDocuments() uint64 {
 	return 0
 }
 
+func (x *Listing) GetLacksFrom() []uint64 {
+	if x != nil {
+		return x.LacksFrom
+	}
+	return nil
+}
+
+func (x *Listing) GetLacking() uint64 {
+	if x != nil {
+		return x.Lacking
+	}
+	return 0
+}
+
 // RecordRequest asks for the records of some names or, with none, for a page of all records.
 type RecordRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The donor's checkpoint must have applied these entries.
-	Since         []uint64 `protobuf:"varint,1,rep,packed,name=since,proto3" json:"since,omitempty"`
-	Names         []string `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
-	From          string   `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
+	Since []uint64 `protobuf:"varint,1,rep,packed,name=since,proto3" json:"since,omitempty"`
+	Names []string `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
+	From  string   `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
+	// A page may leave out the records that were last changed within these entries.
+	ChangedAfter  []uint64 `protobuf:"varint,70,rep,packed,name=changed_after,json=changedAfter,proto3" json:"changed_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1235,6 +1290,13 @@ func (x *RecordRequest) GetFrom() string {
 		return x.From
 	}
 	return ""
+}
+
+func (x *RecordRequest) GetChangedAfter() []uint64 {
+	if x != nil {
+		return x.ChangedAfter
+	}
+	return nil
 }
 
 type RecordReply struct {
@@ -2774,7 +2836,7 @@ const file_internal_core_pb_state_proto_rawDesc = "" +
 	"\rimage_version\x18\x01 \x03(\x04R\fimageVersion\x12)\n" +
 	"\x05image\x18\x02 \x03(\v2\x13.quillmesh.ChunkRefR\x05image\x12&\n" +
 	"\x04tail\x18\x03 \x03(\v2\x12.quillmesh.SegmentR\x04tail\x12-\n" +
-	"\x12replay_nanoseconds\x18\x04 \x01(\x03R\x11replayNanoseconds\"\xd0\v\n" +
+	"\x12replay_nanoseconds\x18\x04 \x01(\x03R\x11replayNanoseconds\"\xe4\v\n" +
 	"\bDocument\x12\x18\n" +
 	"\aversion\x18\x01 \x03(\x04R\aversion\x12\x18\n" +
 	"\atouched\x18\x02 \x03(\x04R\atouched\x12\x1c\n" +
@@ -2800,7 +2862,8 @@ const file_internal_core_pb_state_proto_rawDesc = "" +
 	"\n" +
 	"changed_at\x18Z \x03(\x04R\tchangedAt\x12:\n" +
 	"\tpositions\x18[ \x03(\v2\x1c.quillmesh.Document.PositionR\tpositions\x121\n" +
-	"\x06visits\x18\\ \x03(\v2\x19.quillmesh.Document.VisitR\x06visits\x1a#\n" +
+	"\x06visits\x18\\ \x03(\v2\x19.quillmesh.Document.VisitR\x06visits\x12\x12\n" +
+	"\x04born\x18H \x03(\x04R\x04born\x1a#\n" +
 	"\aPromise\x12\x18\n" +
 	"\aversion\x18\x01 \x03(\x04R\aversion\x1aV\n" +
 	"\tCandidate\x12\x18\n" +
@@ -2874,12 +2937,14 @@ const file_internal_core_pb_state_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12/\n" +
 	"\bdocument\x18\x02 \x01(\v2\x13.quillmesh.DocumentR\bdocument\x12\x15\n" +
 	"\x06in_use\x18\x03 \x01(\bR\x05inUse\x122\n" +
-	"\ttombstone\x18\x04 \x01(\v2\x14.quillmesh.TombstoneR\ttombstone\"}\n" +
+	"\ttombstone\x18\x04 \x01(\v2\x14.quillmesh.TombstoneR\ttombstone\"\x9f\x01\n" +
 	"\x0fSnapshotRequest\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05since\x18\x02 \x03(\x04R\x05since\x12\x18\n" +
 	"\aapplied\x18\x03 \x03(\x04R\aapplied\x12$\n" +
-	"\x0emay_be_partial\x18\x04 \x01(\bR\fmayBePartial\"\xf1\x01\n" +
+	"\x0emay_be_partial\x18\x04 \x01(\bR\fmayBePartial\x12 \n" +
+	"\fmay_lack_new\x18F \x01(\bR\n" +
+	"mayLackNew\"\xa9\x02\n" +
 	"\bSnapshot\x12#\n" +
 	"\x04view\x18\x01 \x01(\v2\x0f.quillmesh.ViewR\x04view\x12\x14\n" +
 	"\x05since\x18\x02 \x03(\x04R\x05since\x12\x18\n" +
@@ -2888,17 +2953,23 @@ const file_internal_core_pb_state_proto_rawDesc = "" +
 	"\x04tail\x18\x05 \x01(\fR\x04tail\x12\x14\n" +
 	"\x05state\x18\x06 \x01(\fR\x05state\x126\n" +
 	"\tdocuments\x18\a \x03(\v2\x18.quillmesh.NamedDocumentR\tdocuments\x12\x18\n" +
-	"\apartial\x18\b \x01(\bR\apartial\"\x81\x01\n" +
+	"\apartial\x18\b \x01(\bR\apartial\x12\x19\n" +
+	"\bleft_out\x18F \x01(\x04R\aleftOut\x12\x1b\n" +
+	"\tnew_after\x18G \x03(\x04R\bnewAfter\"\xba\x01\n" +
 	"\aListing\x12\x14\n" +
 	"\x05since\x18\x01 \x03(\x04R\x05since\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\x12\x14\n" +
 	"\x05ended\x18\x03 \x01(\bR\x05ended\x12\x18\n" +
 	"\athrough\x18\x04 \x03(\x04R\athrough\x12\x1c\n" +
-	"\tdocuments\x18\x05 \x01(\x04R\tdocuments\"O\n" +
+	"\tdocuments\x18\x05 \x01(\x04R\tdocuments\x12\x1d\n" +
+	"\n" +
+	"lacks_from\x18F \x03(\x04R\tlacksFrom\x12\x18\n" +
+	"\alacking\x18G \x01(\x04R\alacking\"t\n" +
 	"\rRecordRequest\x12\x14\n" +
 	"\x05since\x18\x01 \x03(\x04R\x05since\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\tR\x05names\x12\x12\n" +
-	"\x04from\x18\x03 \x01(\tR\x04from\"\x8d\x01\n" +
+	"\x04from\x18\x03 \x01(\tR\x04from\x12#\n" +
+	"\rchanged_after\x18F \x03(\x04R\fchangedAfter\"\x8d\x01\n" +
 	"\vRecordReply\x122\n" +
 	"\arequest\x18\x01 \x01(\v2\x18.quillmesh.RecordRequestR\arequest\x126\n" +
 	"\tdocuments\x18\x02 \x03(\v2\x18.quillmesh.NamedDocumentR\tdocuments\x12\x12\n" +

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"strings"
 
@@ -60,6 +61,16 @@ func (im *Importer) MoveToPayload(doc string, e *document.Edit) error {
 func (im *Importer) SetCheckpoint(checkpoint *pb.Checkpoint, account *pool.Account, records *dedup.Recent) error {
 	checkpoint.Account, checkpoint.DedupRecords = encode(account.Encode), encode(records.Write)
 	return im.set(im.tables.State, pb.Encode(checkpoint))
+}
+
+// AmendCheckpoint changes the one that the disk has already.
+func (im *Importer) AmendCheckpoint(amend func(*pb.Checkpoint)) error {
+	saved, err := loadRow(im.disk, im.tables.State, "checkpoint", new(pb.Checkpoint), func(m *pb.Checkpoint) (*pb.Checkpoint, error) { return m, nil })
+	if saved == nil {
+		return cmp.Or(err, errors.New("the shard has no checkpoint"))
+	}
+	amend(saved)
+	return im.set(im.tables.State, pb.Encode(saved))
 }
 
 // AddDocument fills in all of the record that follows from the text. The document's history begins here.

@@ -296,7 +296,7 @@ func TestATextThatIsAskedForIsLoadedBeforeTheReplicaServes(t *testing.T) {
 		t.Fatal(err)
 	}
 	docs.Tables().Disk.Commit(batch)
-	snapshot, err := docs.Tables().ChangedSince(mesh.Vector{}, nil)
+	snapshot, _, err := docs.Tables().ChangedSince(document.Missed{})
 	if err != nil {
 		t.Fatal(err)
 	}

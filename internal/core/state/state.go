@@ -154,7 +154,7 @@ func (m *Machine) Apply(site mesh.Site, e *entry.Entry) error {
 			m.Records.AddPayment(site, m.applied[site], e.Op)
 		}
 	case entry.Create:
-		e.Duplicate = !m.create(e.Doc) && !e.InRecord
+		e.Duplicate = !m.create(e.Doc, site) && !e.InRecord
 		if e.InRecord {
 			m.documents++
 		} else {
@@ -199,18 +199,20 @@ func (m *Machine) begin(e *entry.Entry) {
 }
 
 // create reports whether the document is new.
-func (m *Machine) create(doc string) bool {
-	if m.Docs.Get(doc) != nil {
-		return false
+func (m *Machine) create(doc string, site mesh.Site) bool {
+	d := m.Docs.Get(doc)
+	isNew := d == nil
+	if isNew {
+		d = m.Docs.Create(doc, m)
+		m.documents++
 	}
-	m.Docs.Create(doc, m)
-	m.documents++
-	return true
+	m.Docs.NoteBirth(d, site, isNew, m)
+	return isNew
 }
 
 func (m *Machine) applyToDocument(site mesh.Site, e *entry.Entry) error {
 	if e.Kind == entry.Edit && e.Edit.Seen == (mesh.Vector{}) {
-		m.create(e.Doc) // An import has no Create before it.
+		m.create(e.Doc, site) // An import has no Create before it.
 	}
 	d := m.Docs.Get(e.Doc)
 	switch {
