@@ -37,11 +37,16 @@ type DocQuery struct {
 	Order  string // "name", "title", or "changed" for the latest first
 	After  string // the Next of the page before
 	Limit  int
+	Fresh  bool // include all that has been acknowledged anywhere so far
 }
 
 // FindPage is Find, in any order and for one matter too.
 func (c *Client) FindPage(ctx context.Context, q DocQuery) (DocPage, error) {
-	return c.find(ctx, setIfAny(setIfAny(setIfAny(url.Values{}, "q", q.Words), "matter", q.Matter), "order", q.Order), q.After, q.Limit)
+	query := url.Values{}
+	if q.Fresh {
+		query = fresh()
+	}
+	return c.find(ctx, setIfAny(setIfAny(setIfAny(query, "q", q.Words), "matter", q.Matter), "order", q.Order), q.After, q.Limit)
 }
 
 // List gives the names of the documents, with all that have been created anywhere so far. It also returns the after of the next page, if any.

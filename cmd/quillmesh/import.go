@@ -34,7 +34,8 @@ func init() {
 		Long: `Create a document from a .docx or a text file, or from standard input for -.
 
 If FILE is a folder, each .docx in it, or below it, becomes a document whose name begins with DOC.
-The files that are refused are listed. Run the same command again to go on after a break. --timeout is then for each file.
+The files are shared among all the nodes in --url, so name as many as you can.
+Those that are refused are listed. Run the same command again to go on after a break. --timeout is then for each file.
 
 With --matters, each folder in that folder becomes a matter whose ID begins with DOC, and gets its files.`,
 	}
@@ -49,10 +50,14 @@ With --matters, each folder in that folder becomes a matter whose ID begins with
 				return errors.New("a folder can only make new documents: leave out --replace and --base")
 			}
 			timeout, _ := command.Flags().GetDuration("timeout") // Every client command has it.
-			if matters {
-				return (&mattersImport{c, args[0], args[1], restricted, parallel, timeout}).run(command.Context())
+			if command.Flags().Changed("parallel") && parallel < 1 {
+				return errors.New("--parallel must be at least 1")
 			}
-			return (&folderImport{client: c, prefix: args[0], folder: args[1], parallel: parallel, timeout: timeout}).run(command.Context())
+			nodes := newImportNodes(c, parallel)
+			if matters {
+				return (&mattersImport{c, nodes, args[0], args[1], restricted, timeout}).run(command.Context())
+			}
+			return (&folderImport{nodes: nodes, prefix: args[0], folder: args[1], timeout: timeout}).run(command.Context())
 		}
 		if err := checkFormat(args[1]); err != nil {
 			return err
@@ -83,7 +88,7 @@ With --matters, each folder in that folder becomes a matter whose ID begins with
 	// a firm's files. See journal/decisions/matters.md.
 	flags.BoolVar(&matters, "matters", false, "make a matter of each folder in the folder")
 	flags.BoolVar(&restricted, "restricted", false, "restrict each new matter to you, until you give it its team")
-	flags.IntVar(&parallel, "parallel", 8, "how many of a folder's files to import at once")
+	flags.IntVar(&parallel, "parallel", 0, "how many of a folder's files to import at once (default 32 for each --url)")
 }
 
 func readTextFile(ctx context.Context, path string) (string, error) {

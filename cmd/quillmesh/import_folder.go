@@ -12,7 +12,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -25,13 +24,14 @@ import (
 // A folderImport keeps no record of its own. A document's name ends with a hash of its file's path and bytes,
 // so one that exists was made from that very file, by whichever run.
 type folderImport struct {
-	client         *client.Client
+	nodes          *importNodes
 	prefix, folder string
-	parallel       int
+	within         string        // the folder's name, if it is one of several
 	timeout        time.Duration // for each file; 0 is none
 
 	names                      folderNames
-	pace                       pace
+	documents                  []string        // that had the prefix when the run began, in order
+	untitled                   map[string]bool // of those
 	imported, earlier, refused atomic.Int64
 }
 
@@ -42,9 +42,6 @@ var prefixForm = regexp.MustCompile(`^[a-z0-9][a-z0-9._-]{0,63}$`)
 func (f *folderImport) run(ctx context.Context) error {
 	if !prefixForm.MatchString(f.prefix) {
 		return fmt.Errorf("%q cannot begin the documents' names: use up to 64 of a-z, 0-9, '.', '_' and '-', with a letter or a digit first", f.prefix)
-	}
-	if f.parallel < 1 {
-		return errors.New("--parallel must be at least 1")
 	}
 	paths, err := f.list(ctx)
 	if err != nil {
@@ -59,10 +56,17 @@ func (f *folderImport) run(ctx context.Context) error {
 	}
 	progress := rate.Sometimes{Interval: 2 * time.Second}
 	workers, working := errgroup.WithContext(ctx)
-	workers.SetLimit(f.parallel)
-	for i := 0; i < len(paths) && working.Err() == nil; i++ {
-		progress.Do(func() { fmt.Fprintln(os.Stderr, f.counts(total)) })
-		workers.Go(func() error { return f.importFile(working, paths[i]) })
+	began := time.Now()
+	for _, path := range paths {
+		leave, err := f.nodes.awaitRoom(working, sizeOf(filepath.Join(f.folder, path)))
+		if err != nil {
+			break
+		}
+		progress.Do(func() { fmt.Fprintln(os.Stderr, f.counts(total)+f.outlook(total, time.Since(began))) })
+		workers.Go(func() error {
+			defer leave()
+			return f.importFile(working, path)
+		})
 	}
 	err = cmp.Or(workers.Wait(), ctx.Err())
 	fmt.Fprintln(os.Stderr, f.counts(total))
@@ -76,13 +80,35 @@ func (f *folderImport) run(ctx context.Context) error {
 }
 
 func (f *folderImport) counts(total int) string {
-	return fmt.Sprintf("Of %d files: %d imported, %d there already, %d refused.", total, f.imported.Load(), f.earlier.Load(), f.refused.Load())
+	counts := fmt.Sprintf("Of %d files: %d imported, %d there already, %d refused.", total, f.imported.Load(), f.earlier.Load(), f.refused.Load())
+	if f.within != "" {
+		return fmt.Sprintf("%q: %s", f.within, counts)
+	}
+	return counts
+}
+
+// outlook goes by the files that this run has imported.
+func (f *folderImport) outlook(total int, took time.Duration) string {
+	imported := f.imported.Load()
+	if imported == 0 {
+		return ""
+	}
+	each, left := took/time.Duration(imported), int64(total)-imported-f.earlier.Load()-f.refused.Load()
+	return fmt.Sprintf(" %.0f a second, and about %v to go.", 1/each.Seconds(), (each * time.Duration(left)).Round(time.Second))
+}
+
+// sizeOf is 0 for a file that cannot be read, which is refused later.
+func sizeOf(path string) int64 {
+	if info, err := os.Stat(path); err == nil {
+		return info.Size()
+	}
+	return 0
 }
 
 // refuse lists a file on the standard output, which has nothing else.
 func (f *folderImport) refuse(path string, why error) {
 	f.refused.Add(1)
-	fmt.Printf("%q: %s\n", path, strings.ReplaceAll(why.Error(), "\n", " "))
+	fmt.Printf("%q: %s\n", filepath.Join(f.within, path), strings.ReplaceAll(why.Error(), "\n", " "))
 }
 
 // list gives the paths within the folder, without hidden files and those by which Word marks another as open.
@@ -111,12 +137,11 @@ func isHidden(name string) bool { return strings.HasPrefix(name, ".") || strings
 
 // nameFolders settles each folder's prefix, and tells of those that someone who raises a wall could not guess.
 func (f *folderImport) nameFolders(ctx context.Context, paths []string) error {
-	documents, err := f.documents(ctx)
-	if err != nil {
+	if err := f.listDocuments(ctx); err != nil {
 		return err
 	}
 	var notices []string
-	f.names, notices = nameFolders(f.prefix, paths, documents, func(path string) ([]byte, error) {
+	f.names, notices = nameFolders(f.prefix, paths, f.documents, func(path string) ([]byte, error) {
 		return readWordFile(filepath.Join(f.folder, path))
 	})
 	for _, notice := range notices {
@@ -125,21 +150,28 @@ func (f *folderImport) nameFolders(ctx context.Context, paths []string) error {
 	return nil
 }
 
-// documents gives, in order, the names that have the prefix already.
-func (f *folderImport) documents(ctx context.Context) (names []string, err error) {
-	const pageSize = 1000
+// listDocuments finds those that have the prefix already.
+func (f *folderImport) listDocuments(ctx context.Context) error {
 	start := f.prefix + "."
-	for after := start; strings.HasPrefix(after, start); {
-		var page []string
+	f.untitled = map[string]bool{}
+	// Most runs find few, and a list runs on past the prefix.
+	for q := (client.DocQuery{After: start, Limit: 50, Fresh: true}); strings.HasPrefix(q.After, start); q.Limit = 1000 {
 		asking, cancel := withTimeout(ctx, f.timeout)
-		page, after, err = f.client.List(asking, after, pageSize)
+		page, err := f.nodes.all[0].FindPage(asking, q)
 		cancel()
 		if err != nil {
-			return nil, err
+			return err
 		}
-		names = append(names, page...)
+		for _, doc := range page.Docs {
+			if strings.HasPrefix(doc.Name, start) {
+				if f.documents = append(f.documents, doc.Name); doc.Title == "" {
+					f.untitled[doc.Name] = true
+				}
+			}
+		}
+		q.After = page.Next
 	}
-	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, start) }), nil
+	return nil
 }
 
 func withTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
@@ -156,26 +188,36 @@ func (f *folderImport) importFile(ctx context.Context, path string) error {
 		f.refuse(path, err)
 		return nil
 	}
-	if err := f.pace.wait(ctx); err != nil {
+	doc, exists := f.find(path, file)
+	if exists && !f.untitled[doc] {
+		f.earlier.Add(1)
+		return nil
+	}
+	node := f.nodes.nodeFor(doc)
+	if err := node.pace.wait(ctx); err != nil {
 		return err
 	}
 	interrupted := ctx.Err
 	ctx, cancel := withTimeout(ctx, f.timeout)
 	defer cancel()
-	doc, found, err := f.find(ctx, path, file)
 	count := &f.earlier
-	if client.Code(err) == client.NoSuchDocument {
-		count, err = &f.imported, f.create(ctx, doc, file)
-	} else if err != nil {
-		return err
+	if !exists {
+		count = &f.imported
+		if _, err = node.ImportWord(ctx, doc, file); client.Code(err) == client.Exists {
+			err = nil // An attempt whose answer was lost has made it, or another run.
+		}
 	}
-	if err == nil && found.Title == "" {
-		err = f.client.IfMatch(found.ETag).SetTitle(ctx, doc, titleOfImport(path))
+	if err == nil {
+		asked := time.Now()
+		err = node.IfMatch(client.NeverSet).SetTitle(ctx, doc, titleOfImport(path))
+		node.pace.note(time.Since(asked))
 	}
 	switch refusal, refused := errors.AsType[*client.Error](err); {
-	case err == nil || client.Code(err) == client.Changed: // Somebody has just given it a title.
+	case err == nil || client.Code(err) == client.Changed: // Somebody has given it a title, or taken that away.
 		count.Add(1)
 	case interrupted() != nil, refused && (refusal.Status == http.StatusUnauthorized || refusal.Status == http.StatusForbidden):
+		return err
+	case ctx.Err() != nil && !f.clusterAnswers(node): // Every other file would be listed too.
 		return err
 	default:
 		f.refuse(path, err)
@@ -183,27 +225,22 @@ func (f *folderImport) importFile(ctx context.Context, path string) error {
 	return nil
 }
 
+func (f *folderImport) clusterAnswers(node *importNode) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), min(f.timeout, usualTimeout))
+	defer cancel()
+	_, _, err := node.List(ctx, f.prefix, 1)
+	return err == nil
+}
+
 // find looks for a file's document under each name that a run may have given it. If there is none, it returns the name
 // to give it now.
-func (f *folderImport) find(ctx context.Context, path string, file []byte) (doc string, found client.Summary, err error) {
-	names := []string{formerNameOfImport(f.prefix, path, file), f.names.nameOf(path, file)}
-	for _, doc = range slices.Compact(names) {
-		asked := time.Now()
-		found, err = f.client.Describe(ctx, doc)
-		f.pace.note(time.Since(asked))
-		if client.Code(err) != client.NoSuchDocument {
+func (f *folderImport) find(path string, file []byte) (doc string, exists bool) {
+	for _, doc = range []string{formerNameOfImport(f.prefix, path, file), f.names.nameOf(path, file)} {
+		if _, exists = slices.BinarySearch(f.documents, doc); exists {
 			break
 		}
 	}
-	return doc, found, err
-}
-
-func (f *folderImport) create(ctx context.Context, doc string, file []byte) error {
-	_, err := f.client.ImportWord(ctx, doc, file)
-	if client.Code(err) == client.Exists {
-		return nil // An attempt whose answer was lost has made it, or another run.
-	}
-	return err
+	return doc, exists
 }
 
 // largestWordFile is the most that a node takes.
@@ -221,33 +258,4 @@ func readWordFile(path string) ([]byte, error) {
 		return nil, fmt.Errorf("it has over %d MiB: split it", largestWordFile>>20)
 	}
 	return os.ReadFile(path)
-}
-
-// A pace makes an import give way. The question that is asked before each file goes where an edit does: through its shard's
-// queue, and to another site. So whatever it takes beyond its quickest, people's edits are waiting too.
-type pace struct {
-	mu               sync.Mutex
-	quickest, latest time.Duration
-}
-
-func (p *pace) note(took time.Duration) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.quickest, p.latest = min(cmp.Or(p.quickest, took), took), took
-}
-
-// rest is ten times the latest delay.
-func (p *pace) rest() time.Duration {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return min(10*(p.latest-p.quickest), 10*time.Second)
-}
-
-func (p *pace) wait(ctx context.Context) error {
-	select {
-	case <-time.After(p.rest()):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/text/unicode/norm"
 
 	"quillmesh.dev/quillmesh/client"
@@ -18,9 +19,9 @@ import (
 // A mattersImport makes a matter of each folder in a folder, and imports that folder's files into it.
 type mattersImport struct {
 	client         *client.Client
+	nodes          *importNodes
 	prefix, folder string
 	restricted     bool
-	parallel       int
 	timeout        time.Duration // as in a folderImport
 }
 
@@ -46,19 +47,26 @@ func (m *mattersImport) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var failures []error
-	for _, folder := range folders {
+	// A matter's first and last files would leave the nodes idle, so several matters are under way at once.
+	var workers errgroup.Group
+	workers.SetLimit(max(m.nodes.parallel/8, 1))
+	failures := make([]error, len(folders))
+	for i, folder := range folders {
 		id := matterOfFolder(m.prefix, folder)
 		if err := m.create(ctx, id, folder); err != nil {
-			return fmt.Errorf("%q: %w\nRun the same command again to go on", folder, err)
+			failures[i] = fmt.Errorf("%q: %w\nRun the same command again to go on", folder, err)
+			break
 		}
-		fmt.Fprintf(os.Stderr, "%q is the matter %s.\n", folder, id)
-		files := &folderImport{client: m.client, prefix: id, folder: filepath.Join(m.folder, folder), parallel: m.parallel, timeout: m.timeout}
-		if err := files.run(ctx); err != nil && !errors.Is(err, errNoFiles) {
-			failures = append(failures, fmt.Errorf("%q: %w", folder, err))
-		}
+		fmt.Fprintf(os.Stderr, "%q is the matter %s. That is %d of %d.\n", folder, id, i+1, len(folders))
+		files := &folderImport{nodes: m.nodes, prefix: id, folder: filepath.Join(m.folder, folder), within: folder, timeout: m.timeout}
+		workers.Go(func() error {
+			if err := files.run(ctx); err != nil && !errors.Is(err, errNoFiles) {
+				failures[i] = fmt.Errorf("%q: %w", folder, err)
+			}
+			return nil
+		})
 	}
-	return errors.Join(failures...)
+	return errors.Join(workers.Wait(), errors.Join(failures...))
 }
 
 // folders refuses a file that lies beside them, since it would be in no matter.

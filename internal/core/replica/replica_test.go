@@ -139,3 +139,23 @@ func TestOnlyADonorOnTheSameTimelineIsBelievedThatADocumentIsErased(t *testing.T
 		}
 	}
 }
+
+// The entry that it has applied since it asked may have made a document that the snapshot leaves out, and whose record here is old.
+func TestASnapshotThatLeavesOutNewDocumentsIsDroppedIfTheReplicaHasMovedOn(t *testing.T) {
+	for asked, isKept := range map[mesh.Vector]bool{{}: false, {0, 1, 0}: true} {
+		r := must(Open(configOn(kvtest.NewDisk())))
+		r.peers.Of(1).Recoverable = mesh.Vector{1}
+		r.snapshots.Ask(mesh.SiteSetOf(1))
+		r.holdNote(1, mesh.Vector{})
+		r.logs.Learn(mesh.Vector{0, 1, 0})
+		r.apply()
+		current := r.view.Current()
+		r.snapshots.Receive(1, &pb.Snapshot{
+			View: current.Proto(), Tail: encode(func(w *wire.Writer) { shardlog.WriteRuns(w, nil) }),
+			Applied: []uint64{0, 9, 0}, LeftOut: 1, NewAfter: pb.Numbers(asked),
+		})
+		if r.installSnapshot(); r.snapshots.Receiving() != isKept {
+			t.Errorf("having asked at %v and applied %v, it keeps the snapshot: %v", asked, r.state.Applied(), !isKept)
+		}
+	}
+}
