@@ -43,6 +43,9 @@ func expirable(doc string, segments []Segment, record *pb.Document, cutoff Cutof
 // WithOldHistory lists the documents that may have history to expire. Companions, such as named versions, never do. It is for a job.
 func (t Tables) WithOldHistory(cutoff Cutoff) (names []string, err error) {
 	scanErr := t.eachRecord("", func(name string, record *pb.Document) bool {
+		if pb.Vector(record.GetManifest().GetImageVersion()) == (mesh.Vector{}) {
+			return true // Its text needs all of its history. That is so of most cold documents, and spares a seek for each.
+		}
 		var oldest []Segment
 		oldest, err = t.throughOldestEdits(name)
 		old := expirable(name, oldest, record, cutoff)
