@@ -6,6 +6,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/alarm"
 	"quillmesh.dev/quillmesh/internal/core/document"
+	"quillmesh.dev/quillmesh/internal/node/feed"
 	"quillmesh.dev/quillmesh/internal/node/heap"
 	"quillmesh.dev/quillmesh/internal/node/peer"
 	"quillmesh.dev/quillmesh/internal/node/store"
@@ -15,7 +16,6 @@ const (
 	busyRate   = 3500 // entries a second; a busy node stays so down to three quarters of it
 	writeEvery = 1500 * time.Microsecond
 	syncEvery  = 500 * time.Microsecond
-	showEvery  = 10 * time.Millisecond
 )
 
 // A starved node's pauses are about as long as it waits for a core anyway.
@@ -104,6 +104,6 @@ func (b *batching) stop() { b.damper.Keep(false) }
 // for watchers, and a burst of them wakes each core along the way once, not once for each.
 func (b *batching) awaitShowing() {
 	if b.busy.Load() {
-		time.Sleep(showEvery - time.Since(b.since)%showEvery)
+		time.Sleep(feed.RoundEvery - time.Since(b.since)%feed.RoundEvery)
 	}
 }

@@ -79,17 +79,56 @@ type source struct {
 	subscription *loop.Subscription
 	at           feed.Position // where the subscription was last read
 	spare        []feed.Edit
+	lastTaken    int // bytes of events
 	beatAt       time.Time
 	beat         *time.Timer // goes off then
 }
 
 func (s *source) Pull(ctx context.Context, from feed.Position) (feed.Update, error) {
-	if s.subscription != nil && s.at == from && !s.node.IsBypassed(mesh.ShardOf(s.doc)) {
+	if s.drawsFrom(from) {
 		return s.draw(ctx)
 	}
 	s.Close()
 	u, err := methodPull.HereBy(s.subscribe).Read(ctx, s.node, s.doc, pull{s.doc, from})
 	return feed.Update(u), err
+}
+
+// drawsFrom reports whether the subscription leads on from a position, and is the way to go on.
+func (s *source) drawsFrom(from feed.Position) bool {
+	return s.subscription != nil && s.at == from && !s.node.IsBypassed(mesh.ShardOf(s.doc))
+}
+
+var _ feed.PromptSource = (*source)(nil)
+
+// longestTaken is the most that is encoded while other feeds wait.
+const longestTaken = 8 << 10
+
+func (s *source) Notify(news func()) bool {
+	if s.subscription == nil || news != nil && (!s.node.Busy() || s.lastTaken > longestTaken) {
+		return false
+	}
+	s.subscription.Notify(news)
+	return true
+}
+
+func (s *source) Take(from feed.Position) (feed.Update, bool) {
+	if !s.node.Busy() || !s.drawsFrom(from) || s.subscription.Gathered() > longestTaken {
+		return feed.Update{}, false
+	}
+	return s.take()
+}
+
+func (s *source) take() (u feed.Update, ok bool) {
+	drawn, ok := s.subscription.Draw(s.spare)
+	if !ok {
+		return u, false
+	}
+	u = feed.Update{Head: drawn.Head, AsOf: s.node.TimeOf(drawn.FreshAt)}
+	if drawn.Head != s.at {
+		u.Events = feed.ChangeEvent(drawn.Head.Version, drawn.Edits)
+	}
+	s.at, s.spare, s.lastTaken = drawn.Head, drawn.Edits, len(u.Events)
+	return u, true
 }
 
 func (s *source) subscribe(ctx context.Context, p pull) (update, error) {
@@ -126,19 +165,14 @@ func (s *source) draw(ctx context.Context) (feed.Update, error) {
 		return feed.Update{}, ctx.Err()
 	}
 	s.node.AwaitShowing()
-	drawn, ok := s.subscription.Draw(s.spare)
+	u, ok := s.take()
 	if !ok {
 		s.Close()
 		return feed.Update{}, errSubscriptionBroke
 	}
-	u := feed.Update{Head: drawn.Head, AsOf: s.node.TimeOf(drawn.FreshAt), Beat: !time.Now().Before(s.beatAt)}
-	if drawn.Head != s.at {
-		u.Events = feed.ChangeEvent(drawn.Head.Version, drawn.Edits)
-	}
-	if u.Beat {
+	if u.Beat = !time.Now().Before(s.beatAt); u.Beat {
 		s.setBeat()
 	}
-	s.at, s.spare = drawn.Head, drawn.Edits
 	return u, nil
 }
 
