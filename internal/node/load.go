@@ -15,7 +15,6 @@ import (
 const (
 	busyRate   = 3500 // entries a second; a busy node stays so down to three quarters of it
 	writeEvery = 1500 * time.Microsecond
-	syncEvery  = 500 * time.Microsecond
 )
 
 // A starved node's pauses are about as long as it waits for a core anyway.
@@ -36,7 +35,7 @@ const (
 	loadLasts = 10 * time.Second
 )
 
-// batching has a busy node make fewer and larger packets and syncs, since its time goes to those more
+// batching has a busy node make fewer and larger packets, and a starved one syncs too, since its time goes to those more
 // than to edits. That adds a few milliseconds to every edit, and takes more off the slowest.
 type batching struct {
 	links  *peer.Mesh
@@ -72,7 +71,7 @@ func (b *batching) adjust(rate float64, late time.Duration, ready bool) {
 	case starved:
 		writes, syncs = starvedWriteEvery, starvedSyncEvery
 	case busy:
-		writes, syncs = writeEvery, syncEvery
+		writes = writeEvery // Its commits go one at a time, so they gather for as long as the disk takes.
 	}
 	b.links.Gather(writes)
 	b.disk.Gather(syncs)
