@@ -40,9 +40,16 @@ func (r *Replica) progress() Progress {
 }
 
 func (s *Status) Proto() *pb.Status {
+	m := s.ProgressProto()
+	m.State = s.State.Proto()
+	return m
+}
+
+// ProgressProto leaves out the State.
+func (s *Status) ProgressProto() *pb.Status {
 	progress := make(wire.Writer, 0, 96)
 	s.Progress.Write(&progress)
-	return &pb.Status{Progress: progress, State: s.State.Proto()}
+	return &pb.Status{Progress: progress}
 }
 
 func StatusFromProto(m *pb.Status) (Status, error) {

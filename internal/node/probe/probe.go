@@ -183,8 +183,10 @@ func (p Pong) Proto() *pb.Pong {
 	m.SameState, m.Statuses = uint64(p.SameState), make([]*pb.Status, len(p.Statuses))
 	i := 0
 	for shard := range p.Changed.Each() {
-		if m.Statuses[i] = p.Statuses[i].Proto(); p.SameState.Has(shard) {
-			m.Statuses[i].State = nil
+		if p.SameState.Has(shard) {
+			m.Statuses[i] = p.Statuses[i].ProgressProto()
+		} else {
+			m.Statuses[i] = p.Statuses[i].Proto()
 		}
 		i++
 	}
