@@ -165,6 +165,7 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 - [Work that grew with the documents](grows-with-changes.md): checkpoints, erasures and the sweep now grow with the changes.
 - [Placing shards by their work](placing-by-work.md): why the first node filled first, a band of a tenth, and a handicap for slow machines.
 - [One writer for the watchers](one-writer.md): the feed writes for those who keep up, below TLS and without waiting; a pause of 4 ms.
+- [A busy node's feeds go in rounds](rounds.md): one goroutine for 256 small feeds, where each woke three times for an event.
 - [Overload with retries](overload-with-retries.md): refusals took the cores, and a flood passed for a stall.
 - [Send while syncing](speed-parallel-send.md): the two disks work in parallel.
 - [The beat](speed-beat.md): what no acknowledgement waits for is gathered for a few ms.
