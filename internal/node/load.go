@@ -6,6 +6,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/alarm"
 	"quillmesh.dev/quillmesh/internal/core/document"
+	"quillmesh.dev/quillmesh/internal/node/feed"
 	"quillmesh.dev/quillmesh/internal/node/heap"
 	"quillmesh.dev/quillmesh/internal/node/peer"
 	"quillmesh.dev/quillmesh/internal/node/store"
@@ -14,8 +15,6 @@ import (
 const (
 	busyRate   = 3500 // entries a second; a busy node stays so down to three quarters of it
 	writeEvery = 1500 * time.Microsecond
-	syncEvery  = 500 * time.Microsecond
-	showEvery  = 10 * time.Millisecond
 )
 
 // A starved node's pauses are about as long as it waits for a core anyway.
@@ -36,7 +35,7 @@ const (
 	loadLasts = 10 * time.Second
 )
 
-// batching has a busy node make fewer and larger packets and syncs, since its time goes to those more
+// batching has a busy node make fewer and larger packets, and a starved one syncs too, since its time goes to those more
 // than to edits. That adds a few milliseconds to every edit, and takes more off the slowest.
 type batching struct {
 	links  *peer.Mesh
@@ -72,7 +71,7 @@ func (b *batching) adjust(rate float64, late time.Duration, ready bool) {
 	case starved:
 		writes, syncs = starvedWriteEvery, starvedSyncEvery
 	case busy:
-		writes, syncs = writeEvery, syncEvery
+		writes = writeEvery // Its commits go one at a time, so they gather for as long as the disk takes.
 	}
 	b.links.Gather(writes)
 	b.disk.Gather(syncs)
@@ -104,6 +103,6 @@ func (b *batching) stop() { b.damper.Keep(false) }
 // for watchers, and a burst of them wakes each core along the way once, not once for each.
 func (b *batching) awaitShowing() {
 	if b.busy.Load() {
-		time.Sleep(showEvery - time.Since(b.since)%showEvery)
+		time.Sleep(feed.RoundEvery - time.Since(b.since)%feed.RoundEvery)
 	}
 }
