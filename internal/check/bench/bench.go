@@ -52,6 +52,7 @@ type Options struct {
 	Rate          float64
 	Watchers      int
 	RangeWatchers int           // of 5,000 characters each, all at the first site
+	Formatted     bool          // a new document gets bold words, so that every edit needs a plan
 	Gzip          bool          // the watchers that only drain ask for compression
 	Batch         time.Duration // for which edits gather into one request; 0 sends each alone
 	Connections   int           // at most, for edits to each site

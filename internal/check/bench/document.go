@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
+	"unicode/utf8"
 
 	"golang.org/x/sync/errgroup"
 
@@ -187,9 +189,26 @@ func (r *run) seed(ctx context.Context, s *site, i, size int) error {
 	if err != nil || doc.Length > 0 {
 		return err
 	}
-	_, err = c.Edit(ctx, r.docName(i), client.Edit{ID: r.prefix + "first-draft:1", Base: doc.Version,
-		Patches: []client.Patch{{Insert: firstDraft(i, size)}}})
-	return err
+	draft := firstDraft(i, size)
+	ack, err := c.Edit(ctx, r.docName(i), client.Edit{ID: r.prefix + "first-draft:1", Base: doc.Version, Patches: []client.Patch{{Insert: draft}}})
+	if err != nil || !r.Formatted {
+		return err
+	}
+	return r.embolden(s, i, ack.Version, utf8.RuneCountInString(draft))
+}
+
+// embolden formats a few words in every so many characters, as defined terms are.
+func (r *run) embolden(s *site, i int, base string, length int) error {
+	const boldChars, mostPlaces = 20, 1000
+	var operations []string
+	for at := 0; at+boldChars <= length; at += max(prose.ClauseLength, length/mostPlaces+1) {
+		operations = append(operations, fmt.Sprintf(`{"op":"format","from":%d,"to":%d,"set":{"bold":true}}`, at, at+boldChars))
+	}
+	request := fmt.Appendf(nil, `{"id":"%sfirst-draft:2","base":%q,"operations":[%s]}`, r.prefix, base, strings.Join(operations, ","))
+	if !r.call(&document{index: i}, s, "POST /v1/docs/"+r.docName(i)+"/structure", request, new(client.Ack)) {
+		return fmt.Errorf("formatting failed: %q", r.failures.lines())
+	}
+	return nil
 }
 
 func firstDraft(doc, size int) string { return prose.New(uint64(doc + 1)).Contract(size) }

@@ -21,7 +21,6 @@ type loan struct {
 	batches []*batch // that have yet to be finished, in the queue's order
 	edits   int      // of those
 	isBrisk bool     // its batches are short, so more may follow, and an inquiry soon has its turn
-	isBare  bool     // the text was, when it was lent
 	err     error
 }
 
@@ -62,7 +61,7 @@ func (k *desk) put(inquiries []*Inquiry, batches ...*batch) {
 // startMerge does nothing while other jobs have the memory that this one needs.
 // If there is no room for what the text would grow to, it is unloaded instead.
 func (s *Set) startMerge(d *Document) {
-	l := &loan{desk: &desk{text: d.text}, began: s.now.Instant, isBare: isBare(d.text)}
+	l := &loan{desk: &desk{text: d.text}, began: s.now.Instant}
 	n, expected := d.nextBatch(mergeTime)
 	if l.isBrisk = !d.needsDecoding(n) && s.areBrisk(d, d.queue[:min(n, briskEdits)]); l.isBrisk {
 		d.text, d.inJob, d.loan = nil, true, l

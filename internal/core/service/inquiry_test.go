@@ -1,13 +1,16 @@
 package service
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
+	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/entry"
@@ -18,17 +21,17 @@ import (
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
-// The law: whenever jobs run, an edit is refused or quoted as by a text that is always at hand, and the same text is merged.
+// The law: whenever jobs run, an edit is refused, or quoted and planned, as by a text that is always at hand, and the same text is merged.
 func TestAnEditIsAdmittedAlikeWhoeverHasTheText(t *testing.T) {
 	t.Parallel()
-	whileLent := 0
+	var whileLent, planned int
 	for seed := range uint64(20) {
 		b := &busyText{rig: newRig(t, 1<<30), Rand: rand.New(rand.NewPCG(seed, 0)), seed: seed, plain: text.New(), sent: map[string]sentEdit{}}
 		b.run()
-		whileLent += b.whileLent
+		whileLent, planned = whileLent+b.whileLent, planned+b.plannedWhileLent
 	}
-	if whileLent < 100 {
-		t.Errorf("only %d edits were admitted while jobs had the text", whileLent)
+	if whileLent < 100 || planned < 25 {
+		t.Errorf("only %d edits were admitted while jobs had the text, and %d of them with a plan", whileLent, planned)
 	}
 }
 
@@ -36,23 +39,28 @@ func TestAnEditIsAdmittedAlikeWhoeverHasTheText(t *testing.T) {
 type busyText struct {
 	*rig
 	*rand.Rand
-	seed      uint64
-	plain     *text.Doc // merges each edit at once
-	versions  []mesh.Vector
-	sent      map[string]sentEdit
-	ended     []job.Result
-	whileLent int
+	seed     uint64
+	plain    *text.Doc // merges each edit at once
+	versions []mesh.Vector
+	sent     map[string]sentEdit
+	ended    []job.Result
+
+	whileLent, plannedWhileLent int
 }
 
 type sentEdit struct {
 	fits    bool
 	deleted string
+	edit    *Edit
 }
 
 func (b *busyText) run() {
 	b.history = history.NewKeeper(history.Config{Tuning: history.Tuning{IdleAfter: time.Hour}, Node: b.config.Resources}) // It starts no jobs so soon.
 	b.ask(&Create{Doc: "lease"})
 	b.applyOthers(mesh.Vector{}, text.Patch{Insert: strings.Repeat("thirty däys ", 20)})
+	if b.seed%2 == 1 {
+		b.embolden()
+	}
 	for range 60 {
 		for range []int{0, 1, 5, 5, 5, 5, 5, 300}[b.IntN(8)] {
 			base := b.someVersion()
@@ -79,6 +87,15 @@ func (b *busyText) run() {
 	}
 }
 
+func (b *busyText) embolden() {
+	v, bold := b.plain.Version(), new(text.Values)
+	for at := 0; at+18 < b.plain.Len(v); at += 24 {
+		bold.Paints = append(bold.Paints, text.Paint{From: at, To: at + 18, Key: "bold", Value: "true", Reaches: true})
+	}
+	b.applyToBoth(&entry.Entry{Kind: entry.Edit, Doc: "lease", Edit: document.Edit{Edit: text.Edit{Site: 1, ID: "bold:1", Base: v, Seen: v, Key: 99, Values: bold}}})
+	b.ask(&Read{Doc: "lease", Fresh: true})
+}
+
 func (b *busyText) someVersion() mesh.Vector {
 	return b.versions[len(b.versions)-1-b.IntN(min(len(b.versions), []int{1, 10, 400}[b.IntN(3)]))]
 }
@@ -92,6 +109,9 @@ func (b *busyText) somePatch(length int) text.Patch {
 func (b *busyText) applyOthers(base mesh.Vector, p text.Patch) {
 	seen := b.plain.Version()
 	edit := text.Edit{Site: 1, ID: fmt.Sprint("remote:", seen.Sum()), Base: base, Seen: seen, Key: b.Uint64(), Patches: []text.Patch{p}}
+	if b.plain.MayHaveValues() && seen.Sum()%4 > 0 {
+		edit.Values = &text.Values{Looks: []text.Run{{Length: utf8.RuneCountInString(p.Insert), Look: text.Look("").With("italic", "true")}}}
+	}
 	b.applyToBoth(&entry.Entry{Kind: entry.Edit, Doc: "lease", Edit: document.Edit{Edit: edit}})
 }
 
@@ -109,8 +129,20 @@ func (b *busyText) send() {
 	if b.IntN(4) == 0 {
 		p.At = length - p.Delete + b.IntN(2)
 	}
-	b.sent[id] = sentEdit{p.At+p.Delete <= length, b.plain.Slice(base, p.At, p.At+p.Delete)}
-	b.Submit(&Edit{Doc: "lease", ID: id, Base: b.versionOf(b.state.Docs.Get("lease"), base), Patches: []text.Patch{p}}, id)
+	edit := &Edit{Doc: "lease", ID: id, Base: b.versionOf(b.state.Docs.Get("lease"), base), Patches: []text.Patch{p}}
+	b.sent[id] = sentEdit{p.At+p.Delete <= length, b.plain.Slice(base, p.At, p.At+p.Delete), edit}
+	b.Submit(edit, id)
+}
+
+// checkPlan holds a logged edit against the plan that the text at hand gives, and reports whether there is one.
+func (b *busyText) checkPlan(e *text.Edit) (isPlanned bool) {
+	var want planning
+	want.atOnce(b.config.Resources, b.plain, b.sent[e.ID].edit, e.Base, e.Key)
+	body := cmp.Or(want.body, new(text.Edit))
+	if !reflect.DeepEqual(e.Values, body.Values) || e.Before != body.Before {
+		b.t.Fatalf("seed %d: %s has %+v and %q, want %+v and %q", b.seed, e.ID, e.Values, e.Before, body.Values, body.Before)
+	}
+	return want.body != nil
 }
 
 func (b *busyText) step() {
@@ -127,8 +159,10 @@ func (b *busyText) step() {
 		if got, want := e.Edit.Facts[document.FactDeleted], b.sent[e.Edit.ID].deleted; got != want {
 			b.t.Fatalf("seed %d: %s quotes %q, want %q", b.seed, e.Edit.ID, got, want)
 		}
-		if !b.state.Docs.Get("lease").CanMergeNow() {
-			b.whileLent++
+		if isPlanned := b.checkPlan(&e.Edit.Edit); !b.state.Docs.Get("lease").CanMergeNow() {
+			if b.whileLent++; isPlanned {
+				b.plannedWhileLent++
+			}
 		}
 	}
 	b.state.Docs.StartJobs()

@@ -170,6 +170,7 @@ type call struct {
 
 	planning planning          // of an edit
 	inquiry  *document.Inquiry // of an edit that came while its text was being merged
+	draft    *draft            // that the inquiry makes
 }
 
 var (

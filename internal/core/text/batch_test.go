@@ -183,13 +183,19 @@ func checkFootprintsHaveRecords(t testing.TB, d *Doc) {
 func (w *twins) inquire() {
 	d, r := w.sites[0].doc, rand.New(rand.NewPCG(w.twin.Version().Sum(), 0))
 	var inquiries []*Inquiry
+	studied := map[*Inquiry]*string{}
+	study := func(d *Doc, q *Inquiry) string {
+		from := q.Length / 3
+		return fmt.Sprint(d.Len(q.Base), slices.Collect(d.RunsAsOf(q.Base, d.Version(), from, from+20)), slices.Collect(d.Pins(q.Base, from, from+20, AllPinKinds)))
+	}
 	for range r.IntN(3 * lookupGroup) {
 		q := &Inquiry{Base: w.held[r.IntN(len(w.held))]}
 		if d.isUsable(q.Base) && w.twin.isUsable(q.Base) && !d.IsCold(q.Base) {
 			for range r.IntN(3) {
 				q.Quoted = append(q.Quoted, Patch{At: r.IntN(d.Len(q.Base) + 3), Delete: r.IntN(30)})
 			}
-			inquiries = append(inquiries, q)
+			found := new(string)
+			inquiries, studied[q], q.Study = append(inquiries, q), found, func(d *Doc) { *found = study(d, q) }
 		}
 	}
 	w.twin.AnswerAll(inquiries)
@@ -200,6 +206,9 @@ func (w *twins) inquire() {
 		}
 		if q.Length != len(chars) || q.Deleted != want {
 			w.Fatalf("the answer is %+v, want %d and %q", q, len(chars), want)
+		}
+		if want := study(d, q); *studied[q] != want {
+			w.Fatalf("the study found %s, want %s", *studied[q], want)
 		}
 	}
 }

@@ -10,6 +10,9 @@ import (
 type Inquiry struct {
 	Base   mesh.Vector // which must be usable, and not cold
 	Quoted []Patch     // whose deleted words are wanted
+	// Study, unless it is nil, reads whatever else is wanted, once the rest has been answered. It may run beside those of other inquiries.
+	// It must not keep, change or freeze the document that it is given.
+	Study func(*Doc)
 
 	Length  int    // of the text at Base
 	Deleted string // by Quoted
@@ -43,11 +46,15 @@ func (d *Doc) AnswerAll(inquiries []*Inquiry) {
 
 func (d *Doc) answer(q *Inquiry) {
 	q.Length, q.Deleted = d.measureLen(q.Base), d.Deleted(q.Base, q.Quoted)
+	if q.Study != nil {
+		q.Study(d)
+	}
 }
 
 // answerTogether only reads d.
 func (b *batch) answerTogether(d *Doc, inquiries []*Inquiry) {
 	reader := *d // It is given the lookups' layouts.
+	reader.inParallel = true
 	edits := make([]Edit, len(inquiries))
 	lookups := b.takeLookups(len(inquiries))
 	defer clearLookups(lookups)

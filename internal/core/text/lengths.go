@@ -23,7 +23,7 @@ func (d *Doc) Len(at mesh.Vector) int {
 	if at == d.version {
 		return d.history.newestSum
 	}
-	if d.version.Sum()-d.watermark.Sum() <= d.limits.cachedWindow {
+	if d.inParallel || d.version.Sum()-d.watermark.Sum() <= d.limits.cachedWindow {
 		d.lengths = nil
 		return d.measureLen(at)
 	}
