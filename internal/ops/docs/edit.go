@@ -123,6 +123,11 @@ func (o *Ops) EditHere(ctx context.Context, edit Edit) (Ack, error) {
 	return o.ackOf(&a), err
 }
 
+func (o *Ops) expectLarge(_ context.Context, doc string) error {
+	o.node.ExpectLarge(mesh.ShardOf(doc))
+	return nil
+}
+
 // Shed refuses an edit at once if this node hosts its document, and is too busy for it.
 func (o *Ops) Shed(edit *Edit) error {
 	h, err := o.node.Host(mesh.ShardOf(edit.Doc))

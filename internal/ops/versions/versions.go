@@ -40,6 +40,8 @@ const (
 	versionSeparator = mesh.VersionSeparator
 	versionEdit      = "version:1"
 	maxLabel         = 2048 // code points
+	// largeCopy code points fill every bulk connection of a link, even when they are packed.
+	largeCopy = 1 << 20
 )
 
 // Label says which version has a name, and who gave it that.
@@ -137,7 +139,10 @@ func takeName(r *dispatch.Request, original docs.Read, wanted Label, write func(
 	doc := original.Doc
 	prepared := beside(func() (err error) {
 		original.Range = &docs.Range{}
-		if measured, err = docs.ReadOp.Do(r, original); err == nil {
+		if measured, err = docs.ReadOp.Do(r, original); err == nil && measured.Length >= largeCopy {
+			_, err = docs.ExpectLargeOp.Do(r, doc)
+		}
+		if err == nil {
 			_, err = docs.CreateOp.Do(r, doc+labelIndexSuffix)
 		}
 		return err
