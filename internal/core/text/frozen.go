@@ -34,6 +34,7 @@ type Frozen struct {
 type frozenBlock struct {
 	leaves []*leaf
 	length int
+	sieve  *atomic.Pointer[sieve]
 }
 
 // Freeze shares the document's leaves, which d will copy before it changes them.
@@ -59,7 +60,7 @@ func (d *Doc) FreezeFor(at mesh.Vector) *Frozen {
 	}
 	f.blocks = make([]frozenBlock, len(d.blocks))
 	for i, b := range d.blocks {
-		f.blocks[i] = frozenBlock{b.leaves, lengths.lengthOf(i)}
+		f.blocks[i] = frozenBlock{b.leaves, lengths.lengthOf(i), b.sieve}
 	}
 	return f
 }

@@ -1,6 +1,9 @@
 package text
 
-import "slices"
+import (
+	"slices"
+	"sync/atomic"
+)
 
 // limits bounds the parts of a document, and with them the work of any one step.
 // Tests shrink it, so that short texts split and merge at every level.
@@ -55,10 +58,11 @@ type block struct {
 	minDots    minDots
 	footprints footprintList // of the leaves
 	openings   openings
+	sieve      *atomic.Pointer[sieve] // for its readers, who must not keep the rest of it alive
 }
 
 func (d *Doc) newBlock(leaves []*leaf, t *changeSet) *block {
-	b := &block{leaves: slices.Clone(leaves), owner: d.generations.now, history: t.history()}
+	b := &block{leaves: slices.Clone(leaves), owner: d.generations.now, history: t.history(), sieve: new(atomic.Pointer[sieve])}
 	b.summarize()
 	return b
 }

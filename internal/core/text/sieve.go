@@ -1,0 +1,128 @@
+package text
+
+import (
+	"math/bits"
+	"sync"
+	"sync/atomic"
+	"unsafe"
+)
+
+// A sieve has the filters of a block's newest leaves side by side: a row for each gram, and a column for each leaf. So a few rows
+// tell a search which leaves to look at, where each leaf's own summary would cost it several waits for memory.
+//
+// Readers fill it, as they do summaries. A leaf that has changed gets a new column, and a full sieve is replaced.
+type sieve struct {
+	serial uint64
+
+	mu      sync.Mutex
+	used    int
+	columns [sieveColumns]sifted
+	rows    *[sieveRows]columnSet
+}
+
+const (
+	sieveColumns, sieveRows = 128, 4096
+	sieveWeight             = int(unsafe.Sizeof(sieve{}) + sieveRows*unsafe.Sizeof(columnSet{}))
+
+	// A sieve is asked for the grams that begin at these bytes of some words. It leaves out the first few, so that its answer
+	// also holds for a leaf at whose start so many have been matched. That is so of any leaf that follows the words' first letter.
+	firstSifted, lastSifted = gramSize - 1, 24
+	// leastSifted bytes have enough grams to tell most leaves apart.
+	leastSifted = firstSifted + 2*gramSize
+)
+
+var sieveSerials atomic.Uint64
+
+type columnSet [sieveColumns / 64]uint64
+
+func (s *columnSet) add(column int)      { s[column/64] |= 1 << (column % 64) }
+func (s *columnSet) has(column int) bool { return s[column/64]&(1<<(column%64)) != 0 }
+
+// sifted is what a search knows of a leaf without its summary. The zero value is nothing.
+type sifted struct {
+	isEmpty bool
+	last    gram // of a leaf in which a match gets no further than sifting.reach
+}
+
+// sifting is a sieve's answer about some words.
+type sifting struct {
+	leaves [sieveColumns]sifted
+	reach  int // bytes of the words, if no more than firstSifted had been matched at a leaf's start
+}
+
+// sift reports false if a block is not worth a sieve. The reader must be of the newest version.
+func (r *Reader) sift(b *frozenBlock, words []byte, answer *sifting) bool {
+	if len(words) < leastSifted || len(b.leaves) > sieveColumns || 4*len(b.leaves) < r.frozen.limits.blockLeaves {
+		return false
+	}
+	for _, l := range b.leaves {
+		prefetchAt(&l.summaries)
+	}
+	for _, l := range b.leaves {
+		if l.summaries.newest.Load() == nil {
+			r.summaryOf(l) // It may wait for a turn, so no lock is held.
+		}
+	}
+	old := b.sieve.Load()
+	if old != nil && old.sift(b.leaves, words, answer) {
+		return true
+	}
+	fresh := &sieve{serial: sieveSerials.Add(1), rows: new([sieveRows]columnSet)}
+	fresh.sift(b.leaves, words, answer)
+	if b.sieve.CompareAndSwap(old, fresh) && old == nil {
+		r.frozen.summarized.Add(int64(sieveWeight))
+	}
+	return true
+}
+
+// sift takes leaves that have their newest summaries. It reports false if it has no room for them.
+func (s *sieve) sift(leaves []*leaf, words []byte, answer *sifting) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var columns [sieveColumns]uint8
+	var possible columnSet
+	for i, l := range leaves {
+		place := l.summaries.place.Load()
+		if place/sieveColumns != s.serial {
+			if s.used == sieveColumns {
+				return false
+			}
+			place = s.serial*sieveColumns + uint64(s.add(l.summaries.newest.Load()))
+			l.summaries.place.Store(place)
+		}
+		columns[i] = uint8(place % sieveColumns)
+		possible.add(int(columns[i]))
+	}
+	at := firstSifted
+	for ; at <= min(lastSifted, len(words)-gramSize) && possible != (columnSet{}); at++ {
+		for k, word := range s.rows[gramAt(words[at:]).hash()*sieveRows>>32] {
+			possible[k] &= word
+		}
+	}
+	answer.reach = at - 1 + gramSize - 1
+	for i, column := range columns[:len(leaves)] {
+		if answer.leaves[i] = s.columns[column]; possible.has(int(column)) {
+			answer.leaves[i] = sifted{}
+		}
+	}
+	return true
+}
+
+// add sets each row that a bit of the summary's filter stands for. Both divide the same hashes evenly.
+func (s *sieve) add(sum *summary) (column int) {
+	column, s.used = s.used, s.used+1
+	if s.columns[column].isEmpty = sum.mostBytes == 0; sum.grams == nil || sum.last == 0 {
+		return column
+	}
+	s.columns[column].last = sum.last
+	size := uint64(64 * len(sum.grams))
+	for i, word := range sum.grams {
+		for ; word != 0; word &= word - 1 {
+			place := uint64(64*i + bits.TrailingZeros64(word))
+			for row, last := place*sieveRows/size, ((place+1)*sieveRows-1)/size; row <= last; row++ {
+				s.rows[row].add(column)
+			}
+		}
+	}
+	return column
+}
