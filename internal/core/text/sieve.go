@@ -14,10 +14,10 @@ import (
 type sieve struct {
 	serial uint64
 
-	mu      sync.Mutex
-	used    int
-	columns [sieveColumns]sifted
-	rows    *[sieveRows]columnSet
+	mu   sync.Mutex
+	used int
+	ends [sieveColumns]columnEnd
+	rows *[sieveColumns / 64][sieveRows]uint64
 }
 
 const (
@@ -38,17 +38,21 @@ type columnSet [sieveColumns / 64]uint64
 func (s *columnSet) add(column int)      { s[column/64] |= 1 << (column % 64) }
 func (s *columnSet) has(column int) bool { return s[column/64]&(1<<(column%64)) != 0 }
 
-// sifted is what a search knows of a leaf without its summary. The zero value is nothing.
-type sifted struct {
+// columnEnd is from a leaf's summary.
+type columnEnd struct {
 	isEmpty bool
-	last    gram // of a leaf in which a match gets no further than sifting.reach
+	last    gram // zero if the column says nothing
 }
 
-// sifting is a sieve's answer about some words.
-type sifting struct {
-	leaves [sieveColumns]sifted
-	reach  int // bytes of the words, if no more than firstSifted had been matched at a leaf's start
-}
+// sifting is a sieve's answer about some words, for each of a block's leaves.
+type sifting [sieveColumns]uint8
+
+const (
+	siftedIn = iota // its summary must be asked
+	siftedEmpty
+	// siftedOut means that if firstSifted bytes at most have been matched at its start, no match ends in it, and no more have been at its end.
+	siftedOut
+)
 
 // sift reports false if a block is not worth a sieve. The reader must be of the newest version.
 func (r *Reader) sift(b *frozenBlock, words []byte, answer *sifting) bool {
@@ -67,7 +71,7 @@ func (r *Reader) sift(b *frozenBlock, words []byte, answer *sifting) bool {
 	if old != nil && old.sift(b.leaves, words, answer) {
 		return true
 	}
-	fresh := &sieve{serial: sieveSerials.Add(1), rows: new([sieveRows]columnSet)}
+	fresh := &sieve{serial: sieveSerials.Add(1), rows: new([sieveColumns / 64][sieveRows]uint64)}
 	fresh.sift(b.leaves, words, answer)
 	if b.sieve.CompareAndSwap(old, fresh) && old == nil {
 		r.frozen.summarized.Add(int64(sieveWeight))
@@ -95,14 +99,22 @@ func (s *sieve) sift(leaves []*leaf, words []byte, answer *sifting) bool {
 	}
 	at := firstSifted
 	for ; at <= min(lastSifted, len(words)-gramSize) && possible != (columnSet{}); at++ {
-		for k, word := range s.rows[gramAt(words[at:]).hash()*sieveRows>>32] {
-			possible[k] &= word
+		for k := range possible {
+			possible[k] &= s.rows[k][gramAt(words[at:]).hash()*sieveRows>>32]
 		}
 	}
-	answer.reach = at - 1 + gramSize - 1
+	// In the other leaves a match ends before it has the last gram that was asked for. Only one that ends in an earlier gram carries much into the next.
+	var room [16]uint64
+	earlier := filter(room[:])
+	earlier.addText(words[:at+gramSize-2])
 	for i, column := range columns[:len(leaves)] {
-		if answer.leaves[i] = s.columns[column]; possible.has(int(column)) {
-			answer.leaves[i] = sifted{}
+		switch end := s.ends[column]; {
+		case end.isEmpty:
+			answer[i] = siftedEmpty
+		case end.last == 0 || possible.has(int(column)) || earlier.has(end.last):
+			answer[i] = siftedIn
+		default:
+			answer[i] = siftedOut
 		}
 	}
 	return true
@@ -111,16 +123,20 @@ func (s *sieve) sift(leaves []*leaf, words []byte, answer *sifting) bool {
 // add sets each row that a bit of the summary's filter stands for. Both divide the same hashes evenly.
 func (s *sieve) add(sum *summary) (column int) {
 	column, s.used = s.used, s.used+1
-	if s.columns[column].isEmpty = sum.mostBytes == 0; sum.grams == nil || sum.last == 0 {
+	if s.ends[column].isEmpty = sum.mostBytes == 0; sum.grams == nil || sum.last == 0 {
 		return column
 	}
-	s.columns[column].last = sum.last
-	size := uint64(64 * len(sum.grams))
+	s.ends[column].last = sum.last
+	rows, mask := &s.rows[column/64], uint64(1)<<(column%64)
+	width := sieveRows << 32 / uint64(64*len(sum.grams)) // of a bit, in rows, with 32 binary places and rounded down
 	for i, word := range sum.grams {
 		for ; word != 0; word &= word - 1 {
 			place := uint64(64*i + bits.TrailingZeros64(word))
-			for row, last := place*sieveRows/size, ((place+1)*sieveRows-1)/size; row <= last; row++ {
-				s.rows[row].add(column)
+			row, last := place*width>>32, min((place+1)*(width+1)>>32, sieveRows-1)
+			rows[row] |= mask
+			rows[last] |= mask
+			for row++; row < last; row++ {
+				rows[row] |= mask
 			}
 		}
 	}
