@@ -44,3 +44,19 @@ func (p *process) beginCycle() {
 		p.endCycle(cycle.End)
 	})
 }
+
+// beginSlowCycle is for a process that is short of CPU. Each step takes time, and whatever comes meanwhile waits for the next cycle.
+func (p *process) beginSlowCycle() {
+	if p.overlap.running > 0 {
+		return
+	}
+	p.overlap.running++
+	cycle, before := p.loop.NewCycle(), p.steps
+	p.inCycle = true
+	cycle.Step()
+	p.inCycle = false
+	p.after(time.Duration(p.steps-before)*(p.stepCost/2+p.w.upTo(p.stepCost)), func() {
+		p.overlap.running--
+		p.endCycle(cycle.End)
+	})
+}

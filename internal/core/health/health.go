@@ -44,7 +44,8 @@ type Answer struct {
 
 // Detector grades the other sites. Its caller probes each of them several times a second.
 type Detector struct {
-	silence time.Duration
+	silence time.Duration // stretched
+	stretch Stretch
 	now     mesh.Instant
 	sites   [mesh.Sites]site
 	links   [mesh.Sites]Link
@@ -61,6 +62,7 @@ type site struct {
 	savingSince   mesh.Moment
 	up            mesh.SiteSet
 	answers, work Record
+	pace          Pace
 }
 
 // New returns a detector that grades a site Down once it has not answered for the given time.
@@ -68,6 +70,7 @@ func New(silence time.Duration) *Detector {
 	d := &Detector{silence: silence}
 	for s := range d.sites {
 		d.sites[s].answers, d.sites[s].work = NewRecord(silence), NewRecord(silence)
+		d.sites[s].pace = NewPace(silence)
 	}
 	return d
 }
@@ -92,6 +95,8 @@ func (d *Detector) Answered(s mesh.Site, answer Answer) {
 			site.savingSince = mesh.At(d.now)
 		}
 	}
+	site.pace.Answered(d.now)
+	d.restretch()
 	site.answers.Worked(0, d.now) // Whichever process it was: one that was replaced may answer in turn with the new.
 	if answer.Works {
 		site.work.Worked(answer.Incarnation, d.now)
@@ -99,6 +104,27 @@ func (d *Detector) Answered(s mesh.Site, answer Answer) {
 	d.ended = d.ended.Without(s)
 	d.regrade()
 }
+
+// restretch goes by the best of the sites that have ever answered.
+func (d *Detector) restretch() {
+	least := Stretch(maxStretch)
+	for s := range d.sites {
+		if site := &d.sites[s]; !site.answered.IsZero() {
+			least = min(least, site.pace.Stretch())
+		}
+	}
+	if least == d.stretch {
+		return
+	}
+	d.stretch, d.silence = least, least.Of(d.sites[0].pace.silence)
+	for s := range d.sites {
+		d.sites[s].answers.SetSilence(d.silence)
+		d.sites[s].work.SetSilence(d.silence)
+	}
+}
+
+// Stretched lengthens a limit on how long another site may take, by as much as the grades' own limits are.
+func (d *Detector) Stretched(limit time.Duration) time.Duration { return d.stretch.Of(limit) }
 
 // ReportEnded takes in a report that a site's process has ended. It is Down until it next answers.
 func (d *Detector) ReportEnded(s mesh.Site) {

@@ -30,6 +30,9 @@ type Record struct {
 // NewRecord is for one that should be seen at work many times in each silence.
 func NewRecord(silence time.Duration) Record { return Record{silence: silence} }
 
+// SetSilence changes the limit by which it is judged from now on.
+func (r *Record) SetSilence(silence time.Duration) { r.silence = silence }
+
 // Worked records that one of its processes was seen doing its share. The times must not go back.
 // An outage ends here if the process is a new one, or if the arrears have grown by another silence.
 func (r *Record) Worked(process uint64, now mesh.Instant) {

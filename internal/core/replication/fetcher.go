@@ -166,7 +166,7 @@ func (f *Fetcher) judgeLag(s *Situation, committed mesh.Vector, withinReach bool
 	if f.config.Health.Heard() == 0 {
 		f.reached, f.awaited = mesh.Moment{}, target{}
 	}
-	keepsUp := now.Since(f.reached) < f.config.MaxLag && !s.Installing
+	keepsUp := now.Since(f.reached) < f.config.Health.Stretched(f.config.MaxLag) && !s.Installing
 	// During a view change the others may be a view ahead for a moment.
 	f.caughtUp = keepsUp && (withinReach || f.caughtUp && s.Changing)
 }

@@ -81,9 +81,9 @@ func (m *Machine) Succeed() *Handoff {
 // successionPatience is short only if a new incarnation could go on, which needs both other sites.
 func (m *Machine) successionPatience() time.Duration {
 	if m.config.Health.Heard() == m.otherSites() {
-		return m.config.Silence
+		return m.silence()
 	}
-	return m.config.DropAfter
+	return m.dropAfter()
 }
 
 func (m *Machine) holdsAllOf(h *Handoff) bool {

@@ -323,6 +323,12 @@ func (m *Machine) Synced(n uint64) {
 	}
 }
 
+// These limits on other sites are longer while all are slow. An operator's word lapses by the plain ones.
+func (m *Machine) timeout() time.Duration     { return m.config.Health.Stretched(m.config.Timeout) }
+func (m *Machine) silence() time.Duration     { return m.config.Health.Stretched(m.config.Silence) }
+func (m *Machine) dropAfter() time.Duration   { return m.config.Health.Stretched(m.config.DropAfter) }
+func (m *Machine) retireAfter() time.Duration { return m.config.Health.Stretched(m.config.RetireAfter) }
+
 func (m *Machine) now() mesh.Moment                   { return mesh.At(m.config.Now()) }
 func (m *Machine) since(at mesh.Moment) time.Duration { return m.config.Now().Since(at) }
 func (m *Machine) otherSites() mesh.SiteSet           { return mesh.Everyone.Without(m.config.Site) }

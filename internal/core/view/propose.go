@@ -129,7 +129,7 @@ func (m *Machine) withoutAbsentMember() mesh.SiteSet {
 	}
 	for s := range m.otherSites().All() {
 		partner := mesh.Third(m.config.Site, s)
-		partnerWorks := m.Absence(partner) < m.config.Silence && m.caughtUpPeers().Has(partner)
+		partnerWorks := m.Absence(partner) < m.silence() && m.caughtUpPeers().Has(partner)
 		if partnerWorks && m.shouldDrop(s, partner) {
 			return mesh.Everyone.Without(s)
 		}
@@ -144,7 +144,7 @@ func (m *Machine) DropSilent() { m.proposer.dropAsked = m.now() }
 // Writes go on without that, so there is no hurry unless its tokens, decisions or bounds are wanted, it is to be retired, or DropSilent was called.
 func (m *Machine) shouldDrop(site, partner mesh.Site) bool {
 	absence, other := m.Absence(site), &m.others[site]
-	keepsFailing := m.hasBegun(site) && m.config.Health.Unsteady(site) && m.arrears(site) >= m.config.DropAfter
+	keepsFailing := m.hasBegun(site) && m.config.Health.Unsteady(site) && m.arrears(site) >= m.dropAfter()
 	if m.config.Health.Heard().Has(site) {
 		stopped := m.stoppedWorking(site, partner)
 		if stopped && m.inAHurry(site) {
@@ -152,22 +152,22 @@ func (m *Machine) shouldDrop(site, partner mesh.Site) bool {
 		}
 		if m.config.Peers.Of(site).Active {
 			// A process that has just started is busy with copies. The arrears of those before it count only if it falls silent too.
-			return absence >= m.config.DropAfter || stopped && keepsFailing && m.since(other.started) >= m.config.DropAfter
+			return absence >= m.dropAfter() || stopped && keepsFailing && m.since(other.started) >= m.dropAfter()
 		}
 		// It is catching up, and will propose a view of its own, unless it dies first as it did the last two times.
-		return absence >= min(2*m.config.DropAfter, m.config.RetireAfter) || other.crashLoop
+		return absence >= min(2*m.dropAfter(), m.retireAfter()) || other.crashLoop
 	}
 	switch {
 	case m.config.Peers.Of(partner).Hears.Has(site):
 		return false // Only the link to it has failed.
 	case m.config.Health.Ended(site):
 		return true
-	case absence < m.config.Silence:
+	case absence < m.silence():
 		return false
 	}
 	// Watchers count only now. A site that is merely late may be back before the partner answers,
 	// which would then refuse, and this site's edits would wait for a second view change.
-	return absence >= m.config.DropAfter || keepsFailing || m.inAHurry(site) || m.config.WatchersWaitFor(site)
+	return absence >= m.dropAfter() || keepsFailing || m.inAHurry(site) || m.config.WatchersWaitFor(site)
 }
 
 // inAHurry reports whether a request waits for a view without an absent member.
@@ -189,10 +189,10 @@ func (m *Machine) hasBegun(site mesh.Site) bool {
 // updateExcluded excludes a site that has been waited for in vain, and readmits it after a while.
 func (m *Machine) updateExcluded() {
 	p, c := &m.proposer, &m.change
-	if m.since(p.excludedAt) >= m.config.Silence {
+	if m.since(p.excludedAt) >= m.silence() {
 		p.excluded = 0
 	}
-	if !p.wantedSince.IsZero() && m.since(p.wantedSince) >= m.config.Timeout {
+	if !p.wantedSince.IsZero() && m.since(p.wantedSince) >= m.timeout() {
 		m.exclude(m.welcome() &^ m.config.Health.Heard()) // The third site hears it, but its state cannot be read from here.
 	}
 	justFailed := c.attempts > 0 && !c.judged && !m.Changing()
@@ -204,7 +204,7 @@ func (m *Machine) updateExcluded() {
 	switch {
 	case c.refused:
 		p.excluded &= m.Invited() // If a site was left out, the partner may well have refused for its sake.
-	case oneIsLate && m.since(c.began) >= m.config.Timeout:
+	case oneIsLate && m.since(c.began) >= m.timeout():
 		m.exclude(mesh.SiteSetOf(late))
 	}
 }
@@ -219,7 +219,7 @@ func (m *Machine) exclude(sites mesh.SiteSet) {
 // so there is usually no need to. But a refusal shows that two proposals differed, and then one must get a head start.
 func (m *Machine) drawBackoff() time.Duration {
 	const longest = 4 // steps
-	step, wait := m.config.Timeout/6, time.Duration(0)
+	step, wait := m.timeout()/6, time.Duration(0)
 	if m.current.Ballot.IsZero() && m.config.Site != 0 {
 		wait = 2 * step // No two founding proposals are the same, since each has its own secret. So the first site goes first.
 	}
@@ -254,7 +254,7 @@ func (m *Machine) statesAreCurrent(sites mesh.SiteSet) bool {
 // It lets them finish, for up to a timeout. Otherwise they would commit nothing through two view changes in a row, and become stale.
 func (m *Machine) wouldInterruptPair(sites mesh.SiteSet) bool {
 	isOutside := m.state.Installed.IsZero() || !m.current.Members.Has(m.config.Site)
-	if !isOutside || sites != mesh.Everyone || m.since(m.proposer.wantedSince) >= m.config.Timeout {
+	if !isOutside || sites != mesh.Everyone || m.since(m.proposer.wantedSince) >= m.timeout() {
 		return false
 	}
 	for s := range m.otherSites().All() {
@@ -314,7 +314,7 @@ func (m *Machine) leavesOutWelcomeMember(p *Proposal) bool {
 	for s := range (working &^ p.Members).All() {
 		restarted := m.others[s].state.Installed.IsZero()
 		// The proposer may have acted on this site's own word, and its edits would wait out a refusal.
-		justMissed := m.since(m.others[s].missed) < m.config.Timeout
+		justMissed := m.since(m.others[s].missed) < m.timeout()
 		if !restarted && !justMissed {
 			return true
 		}
@@ -340,11 +340,11 @@ func (m *Machine) givenUp() bool {
 	}
 	waited := m.since(c.began)
 	if late, ok := m.awaited(); ok && m.mayPairWith(mesh.Third(m.config.Site, late)) {
-		return waited >= m.config.Timeout || !m.welcome().Has(late)
+		return waited >= m.timeout() || !m.welcome().Has(late)
 	}
 	// There is no other quorum to try. So the timeout grows with each failure, and even slow sites succeed in the end.
 	const longest = 8
-	return waited >= m.config.Timeout*time.Duration(min(c.attempts, longest))
+	return waited >= m.timeout()*time.Duration(min(c.attempts, longest))
 }
 
 // inviteeRestarted reports whether the last view change waits for an incarnation that has since been replaced.

@@ -93,7 +93,7 @@ func (m *Machine) AdvanceRetirement() {
 // the partner is away too would retire nobody, and would keep this site from pairing with the third if that returned first.
 func (m *Machine) retirementDue(pair mesh.SiteSet) bool {
 	health, third := m.config.Health, (mesh.Everyone &^ pair).First()
-	gone := health.Ended(third) || m.arrears(third) >= m.config.RetireAfter
+	gone := health.Ended(third) || m.arrears(third) >= m.retireAfter()
 	return gone && health.Up()&pair != 0
 }
 

@@ -51,6 +51,11 @@ func (d *Directory) probeAll(distantToo bool) {
 	}
 }
 
+// ProbesEachRound reports whether a node is a neighbour, or hosts a shard that this one has to do with.
+func (d *Directory) ProbesEachRound(p *Peer) bool {
+	return p.Site == d.site || d.Layout().wanted(p, d.watching()) != 0
+}
+
 // ProbeFor probes the other sites' hosts of some shards, ahead of the next round.
 func (d *Directory) ProbeFor(shards placement.Set) {
 	layout, watching := d.Layout(), d.watching()

@@ -26,6 +26,17 @@ func (t *Table) IsBusy() bool {
 	return units >= spreadFrom
 }
 
+// FarBusier reports whether one node of a site has over half as much work again as another.
+func (t *Table) FarBusier(site mesh.Site, node, than string) bool {
+	sum := func(node string) (work int) {
+		for shard := range t.Hosted(site, node).Each() {
+			work += t.work(shard)
+		}
+		return work
+	}
+	return 2*sum(node) > 3*sum(than)
+}
+
 // Spread is Plan for a busy site. A move copies a whole shard, so it makes few, and stops as soon as every node is near the mean.
 // Handicaps has each node's Strain.Handicap.
 func (t *Table) Spread(site mesh.Site, willing []string, handicaps map[string]int) [mesh.Shards]string {

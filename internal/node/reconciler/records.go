@@ -11,17 +11,26 @@ import (
 
 // records grades this site's nodes, by name. A neighbour's work is to answer probes, and this node's is to take its steps.
 // That alone moves no shard: the other sites must miss the work of the node's replica too.
-type records map[string]*health.Record
+type records struct {
+	byName map[string]*health.Record
+	paces  map[*directory.Peer]*health.Pace
+	// stretch is that of the middling node of the cluster, as heard here. A node that is no slower than the rest gains nothing by giving them its shards.
+	stretch health.Stretch
+}
 
-func (rs records) of(name string) *health.Record {
-	if rs[name] == nil {
-		rs[name] = new(health.NewRecord(replica.Standard.Silence))
+func newRecords() records {
+	return records{byName: map[string]*health.Record{}, paces: map[*directory.Peer]*health.Pace{}}
+}
+
+func (rs *records) of(name string) *health.Record {
+	if rs.byName[name] == nil {
+		rs.byName[name] = new(health.NewRecord(rs.stretch.Of(replica.Standard.Silence)))
 	}
-	return rs[name]
+	return rs.byName[name]
 }
 
 // withoutFaltering leaves out the nodes that keep failing, unless there is no other.
-func (rs records) withoutFaltering(names []string, now mesh.Instant) []string {
+func (rs *records) withoutFaltering(names []string, now mesh.Instant) []string {
 	steady := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return rs.of(name).Faltering(now) })
 	if len(steady) == 0 {
 		return names
@@ -30,17 +39,44 @@ func (rs records) withoutFaltering(names []string, now mesh.Instant) []string {
 }
 
 // update is called in each step.
-func (rs records) update(d *directory.Directory, now mesh.Instant) {
+func (rs *records) update(d *directory.Directory, now mesh.Instant) {
+	rs.stretch = rs.middlingStretch(d, now)
+	silence := rs.stretch.Of(replica.Standard.Silence)
+	for _, record := range rs.byName {
+		record.SetSilence(silence)
+	}
 	own := rs.of(d.Name())
 	own.Worked(0, now)
 	for _, peer := range d.Peers() {
 		if peer.Site != d.Site() || !peer.HasAnswered() {
 			continue
 		}
-		if own.Arrears(now) >= replica.Standard.Silence {
-			delete(rs, peer.Name) // The gaps were this node's own.
+		if own.Arrears(now) >= silence {
+			delete(rs.byName, peer.Name) // The gaps were this node's own.
 			continue
 		}
 		rs.of(peer.Name).Worked(peer.LastAnswer())
 	}
+}
+
+// middlingStretch leaves out the nodes that are probed less often, and those that have long been silent.
+func (rs *records) middlingStretch(d *directory.Directory, now mesh.Instant) health.Stretch {
+	var stretches []health.Stretch
+	for _, peer := range d.Peers() {
+		heardAt := peer.HeardAt()
+		if heardAt == 0 || now.Sub(heardAt) > health.Probation || !d.ProbesEachRound(peer) {
+			delete(rs.paces, peer)
+			continue
+		}
+		if rs.paces[peer] == nil {
+			rs.paces[peer] = new(health.NewPace(replica.Standard.Silence))
+		}
+		rs.paces[peer].Answered(heardAt)
+		stretches = append(stretches, rs.paces[peer].Stretch())
+	}
+	if len(stretches) == 0 {
+		return 1
+	}
+	slices.Sort(stretches)
+	return stretches[(len(stretches)-1)/2]
 }
