@@ -18,6 +18,8 @@ const (
 	maxStretch = 16
 	// leastGaps is how many gaps make a habit. Fewer are outages.
 	leastGaps = 3
+	// mostLost is in silences. A habit that has lasted outlasts a lull of twice that.
+	mostLost = 4
 )
 
 // Stretch is the factor, from 1 to maxStretch, by which time limits are lengthened. Zero counts as 1.
@@ -54,8 +56,8 @@ func (p *Pace) Answered(now mesh.Instant) {
 	case isFirst:
 	case gap >= overdue:
 		p.gaps[p.count%len(p.gaps)] = gap
-		p.lost, p.count = min(p.lost+gap, p.silence), p.count+1
-		if p.count >= leastGaps && (p.stretch > 0 || p.lost == p.silence) {
+		p.lost, p.count = min(p.lost+min(gap, p.silence), mostLost*p.silence), p.count+1
+		if p.count >= leastGaps && (p.stretch > 0 || p.lost >= p.silence) {
 			gaps := p.gaps
 			slices.Sort(gaps[:])
 			p.stretch = min(2*Stretch(gaps[len(gaps)-leastGaps])/Stretch(overdue), maxStretch)
@@ -66,6 +68,9 @@ func (p *Pace) Answered(now mesh.Instant) {
 		*p = Pace{silence: p.silence, answered: p.answered}
 	}
 }
+
+// Skip says that no answer is expected for now. The next one ends no gap.
+func (p *Pace) Skip() { p.answered = mesh.Moment{} }
 
 // Stretch is what the limits need, if this one's usual gaps are to take half of the shortest. It is 1 unless gaps take a third of the time.
 // One that has fallen silent keeps the pace that it had.

@@ -63,16 +63,16 @@ func (rs *records) update(d *directory.Directory, now mesh.Instant) {
 func (rs *records) middlingStretch(d *directory.Directory, now mesh.Instant) health.Stretch {
 	var stretches []health.Stretch
 	for _, peer := range d.Peers() {
-		heardAt := peer.HeardAt()
-		if heardAt == 0 || now.Sub(heardAt) > health.Probation || !d.ProbesEachRound(peer) {
-			delete(rs.paces, peer)
-			continue
-		}
 		if rs.paces[peer] == nil {
 			rs.paces[peer] = new(health.NewPace(replica.Standard.Silence))
 		}
-		rs.paces[peer].Answered(heardAt)
-		stretches = append(stretches, rs.paces[peer].Stretch())
+		pace, heardAt := rs.paces[peer], peer.HeardAt()
+		if heardAt == 0 || now.Sub(heardAt) > health.Probation || !d.ProbesEachRound(peer) {
+			pace.Skip()
+			continue
+		}
+		pace.Answered(heardAt)
+		stretches = append(stretches, pace.Stretch())
 	}
 	if len(stretches) == 0 {
 		return 1
