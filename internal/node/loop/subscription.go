@@ -49,7 +49,7 @@ func (h *Host) Subscribe(ctx context.Context, doc string) (*Subscription, Drawn,
 func (s *Subscription) Wake() <-chan struct{} { return s.wake }
 
 // Draw takes what has gathered, and keeps spare to gather more in.
-// It is false once the subscription has missed a change, or the host has stopped.
+// It is false once the subscription has missed a change, or the host has stopped. It then has no edits, but Head and FreshAt still hold.
 func (s *Subscription) Draw(spare []feed.Edit) (Drawn, bool) {
 	freshAt := s.host.FreshAt() // First: the host tells its subscriptions of changes before it moves this on.
 	clear(spare)
@@ -74,8 +74,12 @@ func (s *Subscription) Close() {
 }
 
 func (s *Subscription) interrupt() {
+	freshAt := s.host.FreshAt()
 	s.mu.Lock()
-	s.broken, s.edits = true, nil
+	if s.lags {
+		freshAt = min(freshAt, s.freshAt)
+	}
+	s.broken, s.edits, s.lags, s.freshAt = true, nil, true, freshAt // Its head grows no fresher.
 	s.mu.Unlock()
 	signal(s.wake)
 }
@@ -113,7 +117,9 @@ func (o *owner) noteLags(lags []replica.Lag) {
 func (s *Subscription) setLag(lags bool, freshAt mesh.Instant) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.lags, s.freshAt = lags, freshAt
+	if !s.broken {
+		s.lags, s.freshAt = lags, freshAt
+	}
 }
 
 func (o *owner) notify(jumped bool, changes []replica.Change) {

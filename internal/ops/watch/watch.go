@@ -78,6 +78,7 @@ type source struct {
 
 	subscription *loop.Subscription
 	at           feed.Position // where the subscription was last read
+	asOf         time.Time     // of that
 	spare        []feed.Edit
 	beatAt       time.Time
 	beat         *time.Timer // goes off then
@@ -102,8 +103,9 @@ func (s *source) subscribe(ctx context.Context, p pull) (update, error) {
 		return update{}, err
 	}
 	s.subscription, s.at, s.beat = subscription, start.Head, time.NewTimer(feed.BeatEvery)
+	s.asOf = s.node.TimeOf(start.FreshAt)
 	s.setBeat()
-	return update{Gap: start.Head != p.From, Head: start.Head, AsOf: s.node.TimeOf(start.FreshAt), Beat: true}, nil
+	return update{Gap: start.Head != p.From, Head: start.Head, AsOf: s.asOf, Beat: true}, nil
 }
 
 // Feeds beat only at multiples of beatGrid since gridOrigin. Many then share the waking of one thread, which is most of an idle feed's cost.
@@ -116,8 +118,6 @@ func (s *source) setBeat() {
 	s.beat.Reset(time.Until(s.beatAt))
 }
 
-var errSubscriptionBroke = errors.New("the replica has stopped, or jumped to a snapshot")
-
 func (s *source) draw(ctx context.Context) (feed.Update, error) {
 	select {
 	case <-s.subscription.Wake():
@@ -128,8 +128,11 @@ func (s *source) draw(ctx context.Context) (feed.Update, error) {
 	s.node.AwaitShowing()
 	drawn, ok := s.subscription.Draw(s.spare)
 	if !ok {
-		s.Close()
-		return feed.Update{}, errSubscriptionBroke
+		// This is the last news until another replica answers, which gets a whole beat's time for that.
+		if s.Close(); drawn.Head == s.at {
+			s.asOf = s.node.TimeOf(drawn.FreshAt)
+		}
+		return feed.Update{Head: s.at, AsOf: s.asOf, Beat: true}, nil
 	}
 	u := feed.Update{Head: drawn.Head, AsOf: s.node.TimeOf(drawn.FreshAt), Beat: !time.Now().Before(s.beatAt)}
 	if drawn.Head != s.at {
@@ -138,7 +141,7 @@ func (s *source) draw(ctx context.Context) (feed.Update, error) {
 	if u.Beat {
 		s.setBeat()
 	}
-	s.at, s.spare = drawn.Head, drawn.Edits
+	s.at, s.asOf, s.spare = drawn.Head, u.AsOf, drawn.Edits
 	return u, nil
 }
 
