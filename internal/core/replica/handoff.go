@@ -42,6 +42,9 @@ func (p *Predecessor) HandOff(committed mesh.Vector) []byte {
 	return encode(h.Write)
 }
 
+// PutOffPledge is as for a view.Machine. The Condition says when it holds.
+func (r *Replica) PutOffPledge(putOff bool) { r.view.PutOffPledge(putOff) }
+
 // preload has a learner that has caught up load the texts that are being edited. Their clients would otherwise wait for that after the handoff.
 func (r *Replica) preload() {
 	if r.view.Learner() && r.preloadAt.IsZero() && r.fetcher.CaughtUp() && r.state.Docs.HasAllTexts() {

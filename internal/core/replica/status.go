@@ -54,21 +54,22 @@ func StatusFromProto(m *pb.Status) (Status, error) {
 
 // Condition describes a replica to its own node and to an operator.
 type Condition struct {
-	Serving    bool         // it has caught up since it started, and may answer
-	Waiting    string       // what for, and what an operator can do; empty while it can acknowledge edits
-	Foreign    mesh.SiteSet // sites whose replicas belong to another cluster
-	BadDisks   mesh.SiteSet // the sites whose blank or old disks it waits because of
-	Backfilled bool         // it has every text, all history and the whole ledger
-	Listing    bool         // it lacks some documents' records, so it cannot answer a List
-	LacksTexts bool         // some are still to be copied
-	Preloading bool         // it is a learner, and is still loading the texts that are being edited
-	Erasures   bool         // some document of the shard has been erased
-	Retiring   bool         // it was told to retire a site, and that is not yet on disk at both survivors
-	View       uint64
-	Applied    mesh.Vector
-	Docs       int // in memory
-	LacksBytes int // about how much it has still to copy
-	GivenUp    int // the documents whose texts an override has given up
+	Serving          bool         // it has caught up since it started, and may answer
+	Waiting          string       // what for, and what an operator can do; empty while it can acknowledge edits
+	Foreign          mesh.SiteSet // sites whose replicas belong to another cluster
+	BadDisks         mesh.SiteSet // the sites whose blank or old disks it waits because of
+	Backfilled       bool         // it has every text, all history and the whole ledger
+	Listing          bool         // it lacks some documents' records, so it cannot answer a List
+	LacksTexts       bool         // some are still to be copied
+	Preloading       bool         // it is a learner, and is still loading the texts that are being edited
+	Erasures         bool         // some document of the shard has been erased
+	Retiring         bool         // it was told to retire a site, and that is not yet on disk at both survivors
+	StaysInheritable bool         // it has not pledged, and has been told to put that off
+	View             uint64
+	Applied          mesh.Vector
+	Docs             int // in memory
+	LacksBytes       int // about how much it has still to copy
+	GivenUp          int // the documents whose texts an override has given up
 	Counters
 }
 
@@ -101,6 +102,7 @@ func (r *Replica) Condition() Condition {
 		View: r.view.Current().Number, Applied: r.state.Applied(), Docs: r.textsInMemory(), Counters: r.counters,
 	}
 	c.Erasures, c.Preloading = r.state.Docs.HasErasures(), r.view.Learner() && r.preloading()
+	c.StaysInheritable = r.view.StaysInheritable()
 	c.Listing, c.LacksBytes = r.state.Docs.Listing(), r.lacksBytes()
 	c.Counters.Counters, c.LacksTexts = r.checkpoints.Counters, !r.state.Docs.HasAllTexts()
 	c.PulledChunkBytes, c.GivenUp = r.transfer.Puller.Pulled, r.state.Docs.GivenUp()

@@ -29,7 +29,7 @@ type Handoff struct {
 
 // isInheritable is false of a pledged incarnation. Its neighbour may have claimed the shard from a host whose disk hangs, and which
 // forgets that claim in a reboot. A successor needs no attesters, so it would be a second partner for the other voter.
-func (h *Handoff) isInheritable() bool { return !h.State.Installed.IsZero() && h.State.Pledge == 0 }
+func (s *State) isInheritable() bool { return !s.Installed.IsZero() && s.Pledge == 0 }
 
 // succession is a promoted learner's side of a handoff.
 type succession struct {
@@ -61,7 +61,7 @@ func (m *Machine) Succeed() *Handoff {
 	if h == nil {
 		return nil
 	}
-	possible := m.learner && h.isInheritable()
+	possible := m.learner && h.State.isInheritable()
 	succeeds := possible && m.holdsAllOf(h)
 	if possible && !succeeds && m.since(m.succession.promotedAt) < m.successionPatience() {
 		return nil

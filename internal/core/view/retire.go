@@ -12,6 +12,7 @@ type retirement struct {
 	asked        bool
 	pledged      Ballot // the view in which this incarnation pledged
 	pledgeSynced Ballot // the same, once that is on disk
+	putOff       bool   // see PutOffPledge
 
 	overrideAsked, overriding mesh.Moment
 	gone                      mesh.Site // the one that the override names
@@ -22,6 +23,12 @@ func (m *Machine) Retire() { m.retirement.asked = true }
 
 // Retiring reports whether Retire was called, and that is not yet on disk at both survivors.
 func (m *Machine) Retiring() bool { return m.retirement.asked }
+
+// PutOffPledge is for the moment before a handoff beside a lost site. A pledge would leave the successor nothing to inherit, and so no quorum.
+func (m *Machine) PutOffPledge(putOff bool) { m.retirement.putOff = putOff }
+
+// StaysInheritable reports whether PutOffPledge is in force, and came in time.
+func (m *Machine) StaysInheritable() bool { return m.retirement.putOff && m.state.isInheritable() }
 
 // Override is an operator's word that a site's disk is gone for good, with any that has been replaced (rule 10).
 // It takes effect only if the replica finds, within a few seconds, that it cannot write: see HeedOverride.
@@ -76,7 +83,7 @@ func (m *Machine) AdvanceRetirement() {
 	partner := m.config.Peers.Of(pair.Without(m.config.Site).First())
 	partnerPledged := partner.View == view && partner.Pledged
 
-	if r.pledged != view && (r.asked || partnerPledged || m.retirementDue(pair)) {
+	if r.pledged != view && !m.StaysInheritable() && (r.asked || partnerPledged || m.retirementDue(pair)) {
 		m.state.Pledge, r.pledged = pair, view
 		m.save(func() { r.pledgeSynced = view })
 	}

@@ -118,6 +118,7 @@ func (r *Reconciler[R]) Step() (load float64) {
 	r.planner.survey(now, alive, r.willing(alive, now), kept, now < mesh.Instant(r.forcedUntil.Load()))
 	r.surveyOldCopies(kept, now)
 	r.planner.surveyOwn(r.joinedAndRefused())
+	r.planner.inputs.Inheritable = r.inheritable()
 	r.reportFounding()
 	used := r.planner.learning() | r.directory.Layout().Mine
 	amended := r.directory.Amend(func(t *placement.Table) {
@@ -256,6 +257,16 @@ func (r *Reconciler[R]) joinedAndRefused() (joined, refused placement.Set) {
 		}
 	}
 	return joined, refused
+}
+
+// inheritable is the replicas that have put off their pledges, as the mover last asked.
+func (r *Reconciler[R]) inheritable() (shards placement.Set) {
+	for shard := range r.planner.mover.Rescuing.Each() {
+		if condition := r.currentCondition(shard); condition != nil && condition.StaysInheritable {
+			shards = shards.With(shard)
+		}
+	}
+	return shards
 }
 
 // reportFounding looks for a replica that was let found its shard, and has opened it.

@@ -33,9 +33,10 @@ type slot[R Replica] struct {
 	purged <-chan error
 	meter  placement.Meter
 
-	current     bool
-	mayFound    bool
-	predecessor *directory.Peer // the node whose shard this learner is copying
+	current       bool
+	mayFound      bool
+	putsOffPledge bool
+	predecessor   *directory.Peer // the node whose shard this learner is copying
 
 	stored        view.State   // of the copy on the disk, while no replica runs on it
 	strandedSince mesh.Instant // since when its shard's host has been unable to go on without it, or zero
@@ -226,6 +227,7 @@ func (r *Reconciler[R]) open(shard mesh.Shard, mine bool) {
 	slot := &r.slots[shard]
 	slot.run = &run[R]{r.env.Open(shard, role), role}
 	slot.mayFound, slot.fenced, slot.damaged, slot.givenUp, slot.predecessor = false, false, false, false, nil
+	slot.putsOffPledge = false
 	r.copies = r.copies.With(shard)
 	r.lastCurrent[shard].Store(nil)
 	r.learners[shard].Store(slot.run)
@@ -238,6 +240,10 @@ func (r *Reconciler[R]) instruct(shard mesh.Shard, layout *directory.Layout) {
 		slot.predecessor = layout.Neighbour(shard)
 	} else if !slot.current {
 		r.makeCurrent(shard)
+	}
+	if putOff := r.planner.mover.Rescuing.Has(shard); putOff != slot.putsOffPledge {
+		slot.putsOffPledge = putOff
+		slot.run.replica.Do(func(r *replica.Replica) { r.PutOffPledge(putOff) })
 	}
 	if mayFound := slot.current && r.planner.mayFound(shard, layout); mayFound != slot.mayFound {
 		slot.mayFound = mayFound

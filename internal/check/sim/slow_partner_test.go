@@ -1,0 +1,85 @@
+package sim
+
+import (
+	"io"
+	"slices"
+	"testing"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// slowPartner is a node whose syncs take a second, just as another site is lost.
+type slowPartner struct {
+	*groups
+	slow          *machine
+	partner, lost mesh.Site
+}
+
+// begin has the node find that it limps some time after the site was lost.
+func (s *slowPartner) begin(limpsAfter time.Duration) {
+	s.slow = s.anyMachine()
+	s.lost = (s.slow.site + 1 + mesh.Site(s.rand.IntN(2))) % mesh.Sites
+	s.partner = mesh.Third(s.slow.site, s.lost)
+	s.tracef("%v has a slow disk, and %s is lost", s.slow, siteName(s.lost))
+	n := s.slow.node
+	n.site.syncTime = 2 * time.Second
+	n.directory.SetSlowDisk(true)
+	s.editFor(time.Second)
+	s.block(s.at(s.lost), s.machines, true, 1)
+	s.after(limpsAfter, func() { n.replicas.SetLimping(true) })
+}
+
+func (s *slowPartner) end() {
+	if n := s.slow.node; n != nil {
+		n.site.syncTime = time.Millisecond
+		n.directory.SetSlowDisk(false)
+		n.replicas.SetLimping(false)
+	}
+	s.block(s.at(s.lost), s.machines, true, -1)
+	s.startTheStopped()
+}
+
+func eachSlowPartner(t *testing.T, play func(*slowPartner)) {
+	t.Parallel()
+	eachSeed(t, (*groupSeeds+3)/4, func(seed uint64, trace io.Writer) error {
+		s := &slowPartner{groups: newGroups(seed, trace)}
+		return s.play(seed, s.settle, func() { play(s) }, s.end, s.settle, s.auditGroups)
+	})
+}
+
+// The time is virtual.
+func TestASlowNodeHandsItsShardsOverBesideALostSite(t *testing.T) {
+	eachSlowPartner(t, func(s *slowPartner) {
+		s.begin(2 * time.Second)
+		if s.editFor(9 * time.Second); !s.worksWithout(s.slow) {
+			s.failf("kept: the neighbours of %v do not serve all shards", s.slow)
+		}
+		s.expectEditsAt(s.partner, "after the handoff")
+	})
+}
+
+// Whichever comes first, the two sites must go on: a shard that has moved has been inherited, and one that has pledged stays.
+func TestAHandoffBesideALostSiteMayRaceItsRetirement(t *testing.T) {
+	eachSlowPartner(t, func(s *slowPartner) {
+		s.begin(s.setup.Tuning.RetireAfter - s.upTo(4*time.Second))
+		s.editFor(s.setup.Tuning.RetireAfter + 5*time.Second)
+		s.slow.node.site.syncTime = time.Millisecond
+		s.expectEditsAt(s.partner, "after the race")
+	})
+}
+
+// No edit may be lost and no operator needed, whatever ends amid the handoffs, even if the lost site comes back empty.
+func TestAHandoffBesideALostSiteOutlastsACrash(t *testing.T) {
+	eachSlowPartner(t, func(s *slowPartner) {
+		s.begin(2 * time.Second)
+		s.editFor(3*time.Second + s.upTo(3*time.Second))
+		victim := pick(s.World, slices.Concat(s.at(s.slow.site), s.at(s.partner), []*machine{s.slow})...)
+		s.tracef("%v crashes", victim)
+		s.stop(victim)
+		if s.chance(0.5) {
+			s.loseDisks(s.at(s.lost)...)
+		}
+		s.editFor(s.upTo(3 * time.Second))
+	})
+}
