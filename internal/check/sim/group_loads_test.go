@@ -75,3 +75,30 @@ func TestALateNodeGivesShardsAwayUnlessItsNeighboursAreLateToo(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestNodesThatAreAllLateMoveNoShardToEvenOutASmallDifference(t *testing.T) {
+	t.Parallel()
+	g := newGroups(1, nil)
+	g.placesIn = wire.NewestFormat
+	setLate := func(isLate bool) {
+		for _, m := range g.machines {
+			m.node.replicas.SetLate(isLate)
+		}
+	}
+	report := func() {
+		first := g.machines[0].node.directory
+		first.Amend(func(t *placement.Table) {
+			for shard := range placement.All.Each() {
+				if t.Loads[shard] = (placement.Load{Generation: 1, Units: 4}); first.Layout().Mine.Has(shard) {
+					t.Loads[shard].Units = 6
+				}
+			}
+		})
+		if g.run(time.Second); g.hostsItsShare(g.machines[0]) {
+			g.failf("the loads are even already")
+		}
+	}
+	if err := g.play(0, g.settle, func() { setLate(true) }, report, g.expectNoMoves, func() { setLate(false) }, g.settle); err != nil {
+		t.Error(err)
+	}
+}

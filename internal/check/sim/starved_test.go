@@ -101,11 +101,9 @@ func (g *groups) expectLastingRest() {
 		}
 		return g.now-since >= lasting
 	}
-	began := g.now
 	if !g.await(within+lasting, rests) {
 		g.failf("restless: the last change was %v ago (%s)", g.now-since, g.unsound())
 	}
-	println("rest after", (since-began)/time.Second, g.Views, g.Erasures)
 }
 
 // The law: once faults and load end, a cluster whose nodes are all slow settles as it is, and stays so.
@@ -116,4 +114,32 @@ func TestSlowNodeGroupsComeToRest(t *testing.T) {
 		var speedUp func()
 		return g.play(seed, g.settle, func() { speedUp = g.slowDown() }, g.chaos, g.expectLastingRest, func() { speedUp(); g.run(5 * time.Second) }, g.settle, g.auditGroups)
 	})
+}
+
+// The node stalls only while it hosts shards, as one does whose machine is too small for its share.
+func TestANodeThatFaltersUnderItsShardsGetsThemEverLessOften(t *testing.T) {
+	t.Parallel()
+	g := newGroups(1, nil)
+	err := g.play(1, g.settle, func() {
+		weak, hosted := g.at(0)[0].node, true
+		var returns []time.Duration
+		for end := g.now + 150*time.Second; g.now < end && g.failure == nil; g.run(100 * time.Millisecond) {
+			hosts := weak.directory.Layout().Mine != 0
+			if hosts && !hosted {
+				returns = append(returns, g.now)
+			}
+			if hosted = hosts; hosts {
+				weak.paused = true
+				g.run(900 * time.Millisecond)
+				weak.resumeInOrder()
+			}
+		}
+		if t.Logf("it got shards back at %v", returns); len(returns) < 1 || len(returns) > 3 {
+			g.failf("it got shards back %d times", len(returns))
+		}
+		g.expectEverySite(3 * time.Second)
+	}, g.auditGroups)
+	if err != nil {
+		t.Error(err)
+	}
 }

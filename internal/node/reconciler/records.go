@@ -7,19 +7,21 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/directory"
+	"quillmesh.dev/quillmesh/internal/node/placement"
 )
 
 // records grades this site's nodes, by name. A neighbour's work is to answer probes, and this node's is to take its steps.
 // That alone moves no shard: the other sites must miss the work of the node's replica too.
 type records struct {
-	byName map[string]*health.Record
-	paces  map[*directory.Peer]*health.Pace
+	byName   map[string]*health.Record
+	relapses map[string]*placement.Relapses
+	paces    map[*directory.Peer]*health.Pace
 	// stretch is that of the middling node of the cluster, as heard here. A node that is no slower than the rest gains nothing by giving them its shards.
 	stretch health.Stretch
 }
 
 func newRecords() records {
-	return records{byName: map[string]*health.Record{}, paces: map[*directory.Peer]*health.Pace{}}
+	return records{byName: map[string]*health.Record{}, relapses: map[string]*placement.Relapses{}, paces: map[*directory.Peer]*health.Pace{}}
 }
 
 func (rs *records) of(name string) *health.Record {
@@ -47,6 +49,7 @@ func (rs *records) update(d *directory.Directory, now mesh.Instant) {
 	}
 	own := rs.of(d.Name())
 	own.Worked(0, now)
+	rs.noteRelapse(d.Name(), 0, d.Layout().Mine, now)
 	for _, peer := range d.Peers() {
 		if peer.Site != d.Site() || !peer.HasAnswered() {
 			continue
@@ -55,8 +58,22 @@ func (rs *records) update(d *directory.Directory, now mesh.Instant) {
 			delete(rs.byName, peer.Name) // The gaps were this node's own.
 			continue
 		}
-		rs.of(peer.Name).Worked(peer.LastAnswer())
+		process, heardAt := peer.LastAnswer()
+		rs.of(peer.Name).Worked(process, heardAt)
+		rs.noteRelapse(peer.Name, process, d.Layout().HostedBy(peer), now)
 	}
+}
+
+func (rs *records) noteRelapse(name string, process uint64, hosted placement.Set, now mesh.Instant) {
+	if rs.relapses[name] == nil {
+		rs.relapses[name] = new(placement.Relapses)
+	}
+	rs.relapses[name].Observe(now, process, rs.of(name).Unsteady(now), hosted != 0)
+}
+
+// mustWait is that of a node's Relapses.
+func (rs *records) mustWait(name string, now mesh.Instant) bool {
+	return rs.relapses[name] != nil && rs.relapses[name].MustWait(now)
 }
 
 // middlingStretch leaves out the nodes that are probed less often, and those that have long been silent.
