@@ -57,40 +57,9 @@ func (p *Proposal) hasTakenOver(site mesh.Site, r *request) bool {
 	return false
 }
 
-// lostDisks is the participants on blank disks, or on disks that others have taken the place of.
-func (p *Proposal) lostDisks(r *request) (lost mesh.SiteSet) {
-	for s := range p.Members.All() {
-		state := &r.states[s]
-		if !state.Whole && !p.hasTakenOver(s, r) || p.supplanted(s, state, r.newest()) && !r.restoresEverySite() {
-			lost = lost.With(s)
-		}
-	}
-	return lost
-}
-
-// badDisks is the participants whose disks are lost, or known to be old.
-func (p *Proposal) badDisks(r *request) mesh.SiteSet {
-	bad := p.lostDisks(r)
-	if r.restoresEverySite() {
-		return bad
-	}
-	for s := range p.Members.All() {
-		old := r.states[s].mayLackVotes(r.newest().View)
-		for other := range p.Members.Without(s).All() {
-			old = old || r.states[s].wentBack(s, &r.states[other])
-		}
-		if !r.states[s].Installed.IsZero() {
-			bad = bad.Without(s) // It has forgotten nothing, though it may have moved.
-		} else if old {
-			bad = bad.With(s)
-		}
-	}
-	return bad
-}
-
 // mayMissEdits reports whether two sites are known to be on bad disks, and may have committed entries that the third never heard of.
 func (p *Proposal) mayMissEdits(r *request) bool {
-	bad := p.badDisks(r)
+	bad := p.standings(r).atMost(Old)
 	if bad.Len() != 2 || p.Members != mesh.Everyone {
 		return bad.Len() >= 2
 	}
@@ -121,7 +90,7 @@ func (r *request) hasForgottenCommits() bool {
 // BadDisks is the sites that are known to be on blank or old disks, as far as their last answers show.
 func (m *Machine) BadDisks() mesh.SiteSet {
 	r := m.request(m.config.Health.Heard().With(m.config.Site))
-	return r.merged().badDisks(r)
+	return r.merged().standings(r).atMost(Old)
 }
 
 // withWhatItKnows completes one of this incarnation's states with its Found or its LastHeard.

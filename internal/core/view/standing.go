@@ -19,22 +19,56 @@ const (
 	Current
 )
 
+// standings has those of a view change's participants.
+type standings struct {
+	members mesh.SiteSet
+	of      [mesh.Sites]Standing
+}
+
+func (p *Proposal) standings(r *request) standings {
+	all := standings{members: p.Members}
+	for site := range p.Members.All() {
+		all.of[site] = p.standing(site, r)
+	}
+	return all
+}
+
+// atMost is the participants that can be trusted no further than so.
+func (all standings) atMost(most Standing) (sites mesh.SiteSet) {
+	for site := range all.members.All() {
+		if all.of[site] <= most {
+			sites = sites.With(site)
+		}
+	}
+	return sites
+}
+
 // standing judges one participant by what all of them show.
 func (p *Proposal) standing(site mesh.Site, r *request) Standing {
 	state := &r.states[site]
-	if p.badDisks(r).Has(site) {
-		if p.lostDisks(r).Has(site) {
-			return Blank
+	isShownByAnother := func(shows func(mesh.Site, *State) bool) (is bool) {
+		for other := range p.Members.Without(site).All() {
+			is = is || shows(site, &r.states[other])
 		}
+		return is
+	}
+	// An incarnation that has installed a view has forgotten nothing, though it may have moved to a disk that no view knows.
+	if !state.Installed.IsZero() {
+		isRegistered := p.Registrations[site].Incarnation == state.Incarnation && !isShownByAnother(state.replaced)
+		if isRegistered && p.recovered(site, state) && state.KeptRunning() {
+			return Current
+		}
+		return Unproven
+	}
+	switch {
+	case !state.Whole && !p.hasTakenOver(site, r):
+		return Blank
+	case r.restoresEverySite():
+		return Unproven
+	case p.supplanted(site, state, r.newest()):
+		return Blank
+	case state.mayLackVotes(r.newest().View) || isShownByAnother(state.wentBack):
 		return Old
-	}
-	for other := range p.Members.Without(site).All() {
-		if state.replaced(site, &r.states[other]) {
-			return Unproven
-		}
-	}
-	if state.KeptRunning() && p.recovered(site, state) && p.Registrations[site].Incarnation == state.Incarnation {
-		return Current
 	}
 	return Unproven
 }
