@@ -26,8 +26,8 @@ func (t *Table) IsBusy() bool {
 	return units >= spreadFrom
 }
 
-// FarBusier reports whether one node of a site has over half as much work again as another.
-func (t *Table) FarBusier(site mesh.Site, node, than string) bool {
+// farBusier reports whether one node of a site has over half as much work again as another.
+func (t *Table) farBusier(site mesh.Site, node, than string) bool {
 	sum := func(node string) (work int) {
 		for shard := range t.Hosted(site, node).Each() {
 			work += t.work(shard)

@@ -40,8 +40,8 @@ func (rs *records) withoutFaltering(names []string, now mesh.Instant) []string {
 	return steady
 }
 
-// update is called in each step.
-func (rs *records) update(d *directory.Directory, now mesh.Instant) {
+// update is called in each step. A node that has had shards taken from it has relapsed, whether or not it noticed its own gaps.
+func (rs *records) update(d *directory.Directory, takenAt mesh.Moment, now mesh.Instant) {
 	rs.stretch = rs.middlingStretch(d, now)
 	silence := rs.stretch.Of(replica.Standard.Silence)
 	for _, record := range rs.byName {
@@ -49,7 +49,8 @@ func (rs *records) update(d *directory.Directory, now mesh.Instant) {
 	}
 	own := rs.of(d.Name())
 	own.Worked(0, now)
-	rs.noteRelapse(d.Name(), 0, d.Layout().Mine, now)
+	wasTakenFrom := now.Since(takenAt) < health.Probation
+	rs.relapsesOf(d.Name()).Observe(now, 0, own.Unsteady(now) || wasTakenFrom, d.Layout().Mine != 0 || wasTakenFrom)
 	for _, peer := range d.Peers() {
 		if peer.Site != d.Site() || !peer.HasAnswered() {
 			continue
@@ -60,20 +61,15 @@ func (rs *records) update(d *directory.Directory, now mesh.Instant) {
 		}
 		process, heardAt := peer.LastAnswer()
 		rs.of(peer.Name).Worked(process, heardAt)
-		rs.noteRelapse(peer.Name, process, d.Layout().HostedBy(peer), now)
+		rs.relapsesOf(peer.Name).Observe(now, process, rs.of(peer.Name).Unsteady(now), d.Layout().HostedBy(peer) != 0)
 	}
 }
 
-func (rs *records) noteRelapse(name string, process uint64, hosted placement.Set, now mesh.Instant) {
+func (rs *records) relapsesOf(name string) *placement.Relapses {
 	if rs.relapses[name] == nil {
 		rs.relapses[name] = new(placement.Relapses)
 	}
-	rs.relapses[name].Observe(now, process, rs.of(name).Unsteady(now), hosted != 0)
-}
-
-// mustWait is that of a node's Relapses.
-func (rs *records) mustWait(name string, now mesh.Instant) bool {
-	return rs.relapses[name] != nil && rs.relapses[name].MustWait(now)
+	return rs.relapses[name]
 }
 
 // middlingStretch leaves out the nodes that are probed less often, and those that have long been silent.
