@@ -98,7 +98,15 @@ func TestNodesThatAreAllLateMoveNoShardToEvenOutASmallDifference(t *testing.T) {
 			g.failf("the loads are even already")
 		}
 	}
-	if err := g.play(0, g.settle, func() { setLate(true) }, report, g.expectNoMoves, func() { setLate(false) }, g.settle); err != nil {
+	noneAnnounced := func() {
+		first := g.machines[0]
+		for shard := range first.node.directory.Layout().Mine.Each() {
+			if to := first.node.replicas.Planned(shard); to != first.Name {
+				g.failf("the status would say that shard %d is moving to %s", shard, to)
+			}
+		}
+	}
+	if err := g.play(0, g.settle, func() { setLate(true) }, report, g.expectNoMoves, noneAnnounced, func() { setLate(false) }, g.settle); err != nil {
 		t.Error(err)
 	}
 }

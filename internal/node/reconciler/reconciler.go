@@ -127,9 +127,9 @@ func (r *Reconciler[R]) Step() (load float64) {
 		r.planner.claim(t)
 		load = r.measureLoads(t, now)
 	})
-	r.plan.Store(new(r.planner.inputs.Plan))
 
 	layout := r.directory.Layout()
+	r.plan.Store(r.planner.imminent(layout))
 	r.markOutdated((layout.Mine|r.planner.learning())&^used, layout, now)
 	var opened placement.Set
 	for shard := range placement.All.Each() {
@@ -185,7 +185,7 @@ func (r *Reconciler[R]) Keep(shard mesh.Shard) (release func()) {
 // IsKept reports whether somebody is.
 func (r *Reconciler[R]) IsKept(shard mesh.Shard) bool { return r.readers[shard].Load() > 0 }
 
-// Planned names the node of this site that ought to host a shard.
+// Planned names the node of this site that is soon to host a shard.
 func (r *Reconciler[R]) Planned(shard mesh.Shard) string { return r.plan.Load()[shard] }
 
 // Ready reports whether there has been a moment at which every shard had a host at this site, and those here could answer.
