@@ -1,4 +1,4 @@
-.PHONY: build test test-long queue lint test-perf test-alerts test-package promtool word release generate generated permissions performance compare costs soak disks attacks sim liveness mutants model
+.PHONY: build test test-long queue lint test-perf test-alerts test-package promtool seaweedfs word release generate generated permissions performance compare costs soak disks attacks sim liveness mutants model
 
 build:
 	go build -o . ./cmd/...
@@ -48,6 +48,12 @@ test-alerts: promtool
 	mkdir -p .bin/prometheus && apt-get update -qq
 	cd .bin/prometheus && { apt-get download -qq promtool 2>/dev/null || apt-get download -qq prometheus; } && dpkg -x *.deb .
 	mv .bin/prometheus/usr/bin/promtool $@ && rm -r .bin/prometheus
+
+# A real S3 server, for the tests of backups, which ask for it themselves. It comes from conda-forge, unless weed is on the PATH.
+seaweedfs: .bin/weed
+.bin/weed:
+	mkdir -p .bin && micromamba create -q -y -p $(abspath .bin/seaweedfs) -c conda-forge --override-channels seaweedfs
+	ln -sf seaweedfs/bin/weed $@
 
 # Word files, judged by pandoc, python-docx and LibreOffice, which it installs if they are missing. FILES=folder adds your own. About three minutes.
 WORD_TOOLS = pandoc python3-docx libreoffice-writer-nogui python3-uno

@@ -24,19 +24,20 @@ func (b *backupFile) addFlag(command *cobra.Command) {
 		"encrypt with age to this public `key` (age1...), or to those in this file; repeat it for several")
 }
 
-func (b *backupFile) parseRecipients() (all []age.Recipient, err error) {
-	for _, given := range b.recipients {
+// parseRecipients takes what was given to a flag: public keys, and files of them.
+func parseRecipients(flag string, values []string) (all []age.Recipient, err error) {
+	for _, given := range values {
 		keys := []byte(given)
 		if !strings.HasPrefix(given, "age1") {
 			keys, err = textfile.Read(given)
 		}
 		if err != nil { // It is not repeated, since it may be a secret key given by mistake.
-			return nil, errors.New("--encrypt-to takes a public key that begins with age1, or a readable file of those: make one with age-keygen")
+			return nil, errors.New(flag + " takes a public key that begins with age1, or a readable file of those: make one with age-keygen")
 		}
 		//lint:ignore SA1019 The age-keygen of many distributions makes only keys that are not post-quantum, and those are better than none.
 		recipients, err := age.ParseRecipients(strings.NewReader(string(keys)))
 		if err != nil {
-			return nil, fmt.Errorf("--encrypt-to: %w", err)
+			return nil, fmt.Errorf("%s: %w", flag, err)
 		}
 		all = append(all, recipients...)
 	}
@@ -46,7 +47,7 @@ func (b *backupFile) parseRecipients() (all []age.Recipient, err error) {
 type download func(context.Context, io.Writer) error
 
 func (b *backupFile) save(ctx context.Context, file string, fetch download) error {
-	recipients, err := b.parseRecipients()
+	recipients, err := parseRecipients("--encrypt-to", b.recipients)
 	found, statErr := os.Stat(file)
 	switch {
 	case err != nil:
@@ -115,6 +116,18 @@ func (k *backupKey) open(backup *os.File) (*io.SectionReader, error) {
 		}
 		return io.NewSectionReader(backup, 0, info.Size()), nil
 	}
+	identities, err := k.identities()
+	if err != nil {
+		return nil, err
+	}
+	plain, size, err := age.DecryptReaderAt(backup, info.Size(), identities...)
+	if err != nil {
+		return nil, fmt.Errorf("%s cannot be decrypted with %s: %w", backup.Name(), k.file, err)
+	}
+	return io.NewSectionReader(plain, 0, size), nil
+}
+
+func (k *backupKey) identities() ([]age.Identity, error) {
 	keys, err := textfile.Read(k.file)
 	if err != nil {
 		return nil, err
@@ -123,9 +136,5 @@ func (k *backupKey) open(backup *os.File) (*io.SectionReader, error) {
 	if err != nil {
 		return nil, fmt.Errorf("--identity %s: %w", k.file, err)
 	}
-	plain, size, err := age.DecryptReaderAt(backup, info.Size(), identities...)
-	if err != nil {
-		return nil, fmt.Errorf("%s cannot be decrypted with %s: %w", backup.Name(), k.file, err)
-	}
-	return io.NewSectionReader(plain, 0, size), nil
+	return identities, nil
 }

@@ -28,6 +28,7 @@ type serveFlags struct {
 	file, data, keys        string
 	memory                  memory.Size
 	history                 days
+	backup                  shippingFlags
 	clockOffset, stopWithin time.Duration
 	insecure, logJSON       bool
 }
@@ -47,6 +48,7 @@ func (f *serveFlags) add(flags *pflag.FlagSet) {
 	f.history = days(400 * day)
 	flags.Var(&f.history, "history", `how long a new cluster keeps history, such as 400d or 36h; 0 keeps it for ever. Change it later with "quillmesh retention"`)
 	flags.Var(&f.memory, "memory", "the most memory that this node may use, such as 512MB or 2GiB (default: the cluster file's, or else half of the machine's, up to 8GiB)")
+	f.backup.add(flags)
 	flags.StringVar(&f.keys, "keys", "", "the directory of this node's keys (default: the cluster file's)")
 	flags.StringArrayVar(&f.providers, "provider", nil, "openai=URL or anthropic=URL: where model calls go, as the base URL that the provider's SDK takes")
 	flags.StringArrayVar(&f.providerKeys, "provider-key", nil, "openai=FILE or anthropic=FILE (default: $QUILLMESH_OPENAI_KEY, $QUILLMESH_ANTHROPIC_KEY)")
@@ -76,6 +78,9 @@ func (f *serveFlags) resolve(flags *pflag.FlagSet) (config node.Config, keys *au
 		config.Cluster, config.Self, err = f.fromFlags()
 	}
 	config.Memory = cmp.Or(f.memory, config.Cluster.Memory, memory.Default())
+	if err == nil {
+		config.Backup, err = f.backup.resolve(config.Cluster.Backup)
+	}
 	if err != nil || f.insecure {
 		return config, nil, err
 	}

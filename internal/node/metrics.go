@@ -41,6 +41,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	c.collectShards(m)
 	c.collectWork(m)
 	c.collectBudget(m)
+	c.collectShipping(m)
 }
 
 func (c collector) collectBudget(m meter) {

@@ -23,7 +23,15 @@ type Cluster struct {
 	PoolPeriod time.Duration  `toml:"pool_period"`
 	Memory     memory.Size    `toml:"memory,omitzero"` // of each node; zero leaves it to the node
 	SignOn     *signon.Config `toml:"sign_on,omitempty"`
+	Backup     *Backup        `toml:"backup,omitempty"`
 	Nodes      []Node         `toml:"node"`
+}
+
+// Backup says where every node ships its changes. Its fields take what the flags --backup-to, --backup-key and --backup-keep do.
+type Backup struct {
+	To   string   `toml:"to"`
+	Keys []string `toml:"keys"`
+	Keep string   `toml:"keep,omitempty"`
 }
 
 // Node is one process of a cluster.

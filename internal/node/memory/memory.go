@@ -74,6 +74,9 @@ func (s Size) divided() int { return int(s) - outsideHeap - int(s)/16 }
 // Store is what the store may use beyond its least: a thirty-second of what the budget has over 512 MiB.
 func (s Size) Store() int { return max(int(s)-512<<20, 0) / 32 }
 
+// Backup is what may wait for a store of backups, once as it was committed and once packed. It comes out of the collector's room.
+func (s Size) Backup() int { return min(max(int(s)/40, 12<<20), 256<<20) }
+
 // Heap is the limit for the Go runtime. What the shares leave of it is the collector's room for garbage.
 func (s Size) Heap() int { return s.divided() - s.Store() }
 

@@ -2,6 +2,7 @@ package store
 
 import (
 	"archive/tar"
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -43,6 +44,34 @@ func RestoreFrom(dir, folder string, amend func(kv.Disk) error, converters ...Co
 		amend = nil
 	}
 	return restore(dir, amend, converters, func(root string) error { return copyStore(root, folder) })
+}
+
+// RestoreBy is Restore for rows that fill commits to an empty store. What it scrubs has left the files by the end.
+func RestoreBy(ctx context.Context, dir string, fill func(*Restoring) error, amend func(kv.Disk) error) error {
+	return restore(dir, amend, nil, func(root string) error {
+		s, err := OpenWith(filepath.Dir(root), 128<<20)
+		if err != nil {
+			return err
+		}
+		if err := fill(&Restoring{s}); err != nil {
+			return errors.Join(err, s.Close())
+		}
+		return s.CloseScrubbed(ctx)
+	})
+}
+
+// Restoring is a store that takes no commit which would fill its disk.
+type Restoring struct{ *Store }
+
+func (r *Restoring) Commit(batch kv.Batch) error {
+	size := 0
+	for _, op := range batch {
+		size += len(op.Key) + len(op.Value)
+	}
+	if err := checkRoom(r.root, 0, int64(size)); err != nil {
+		return err
+	}
+	return r.Store.Commit(batch)
 }
 
 func restore(dir string, amend func(kv.Disk) error, converters []Converter, fill func(root string) error) error {

@@ -1,0 +1,143 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/node/backup"
+	"quillmesh.dev/quillmesh/internal/node/backup/objects"
+)
+
+func init() {
+	backups := &cobra.Command{
+		Use: "backups", Short: "Verify or restore what the nodes ship with --backup-to",
+		Long: `Nodes that are given --backup-to ship every change there, encrypted. These commands read that store, and need no node.
+
+STORE is a folder, or https://ENDPOINT/BUCKET/PREFIX with its keys in $QUILLMESH_BACKUP_ACCESS_KEY and $QUILLMESH_BACKUP_SECRET_KEY.`,
+	}
+	backups.AddCommand(verifyBackupsCommand(), restoreBackupsCommand())
+	root.AddCommand(backups)
+}
+
+// shipped opens a store of backups.
+type shipped struct {
+	key     backupKey
+	cluster string
+}
+
+func (s *shipped) addFlags(command *cobra.Command) {
+	s.key.addFlag(command)
+	command.Flags().StringVar(&s.cluster, "cluster-id", "", "the cluster's `ID`, if the store has backups of several")
+}
+
+func (s *shipped) open(ctx context.Context, place string) (from backup.Reader, catalog *backup.Catalog, err error) {
+	var cluster uint64
+	if s.cluster != "" {
+		if cluster, err = strconv.ParseUint(s.cluster, 16, 64); err != nil {
+			return from, nil, errors.New("--cluster-id takes 16 hexadecimal digits: leave it out to have them listed")
+		}
+	}
+	if s.key.file == "" {
+		return from, nil, errors.New("give the file with the backups' secret key as --identity")
+	}
+	if from.Identities, err = s.key.identities(); err != nil {
+		return from, nil, err
+	}
+	if from.Store, err = objects.Open(place, objects.KeysFromEnvironment()); err != nil {
+		return from, nil, err
+	}
+	catalog, err = backup.Load(ctx, from.Store, cluster)
+	return from, catalog, err
+}
+
+const toTheMillisecond = "2006-01-02T15:04:05.000Z07:00"
+
+func addTimeFlag(command *cobra.Command, at *time.Time) {
+	command.Flags().Func("at", "go back to this `time`, such as 2027-01-10T09:30:00Z (default: the latest)", func(given string) (err error) {
+		if *at, err = time.Parse(time.RFC3339, given); err != nil || at.Unix() <= 0 {
+			return errors.New("give a time with its zone, such as 2027-01-10T09:30:00Z")
+		}
+		return nil
+	})
+}
+
+func verifyBackupsCommand() *cobra.Command {
+	var store shipped
+	var maxAge time.Duration
+	command := &cobra.Command{
+		Use: "verify STORE", Short: "Read and check every piece, and say to which times the cluster can be restored", Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			began := time.Now()
+			from, catalog, err := store.open(command.Context(), args[0])
+			if err != nil {
+				return err
+			}
+			summary, unfit := catalog.Summarize()
+			for _, site := range summary.Sites {
+				if site.Lacks > 0 {
+					fmt.Printf("%s: not yet a whole copy\n", site.Name)
+				} else {
+					fmt.Printf("%s: up to %s\n", site.Name, site.Latest.Format(toTheMillisecond))
+				}
+			}
+			pieces, err := from.Verify(command.Context(), catalog)
+			if err := errors.Join(unfit, err); err != nil {
+				return err
+			}
+			fmt.Printf("All %d pieces are sound. The cluster can be restored to times from %s to %s.\n",
+				pieces, summary.Earliest.Format(toTheMillisecond), summary.Latest.Format(toTheMillisecond))
+			if age := began.Sub(summary.Latest); maxAge > 0 && age > maxAge {
+				return fmt.Errorf("the backup is %v old, which is over --max-age: read the nodes' logs", age.Round(time.Second))
+			}
+			return nil
+		},
+	}
+	store.addFlags(command)
+	command.Flags().DurationVar(&maxAge, "max-age", 0, "fail if the latest time that can be restored is longer ago than this")
+	return command
+}
+
+func restoreBackupsCommand() *cobra.Command {
+	var store shipped
+	var site string
+	var at time.Time
+	command := &cobra.Command{
+		Use: "restore STORE DATA_DIR", Short: "Make a site's disk as it last was, or as it was at some time", Args: cobra.ExactArgs(2),
+		Long: `Make a site's disk in DATA_DIR, which must not hold a store, for any node of that site to start on.
+
+Stop all the nodes, run this on each with its site and the same --at, and start them all with the same command lines as before.
+Documents that were erased at any later time stay erased. Later revocations, walls and legal holds are undone, so a secure
+cluster lets in only administrators, until one has made those again and has run "quillmesh reopen".`,
+		RunE: func(command *cobra.Command, args []string) error {
+			if site == "" {
+				return errors.New("name the site with --site")
+			}
+			from, catalog, err := store.open(command.Context(), args[0])
+			if err != nil {
+				return err
+			}
+			plan, err := catalog.Plan(site, at)
+			if err == nil {
+				err = node.RestoreShipped(command.Context(), args[1], from, plan)
+			}
+			if err != nil {
+				return err
+			}
+			if plan.Lacks > 0 {
+				fmt.Printf("This site had shipped no copy of %d shards. It will fetch them from the others.\n", plan.Lacks)
+			}
+			fmt.Printf("Restored. Once every site is, the cluster has all that was acknowledged before %s.\n", plan.Reach.Format(toTheMillisecond))
+			return nil
+		},
+	}
+	store.addFlags(command)
+	addTimeFlag(command, &at)
+	command.Flags().StringVar(&site, "site", "", "the site whose disk this is")
+	return command
+}

@@ -1,0 +1,193 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/backup/objects"
+)
+
+const (
+	runPrefix = "run-"
+	// atOnce is how many requests may be open at a store.
+	atOnce = 8
+)
+
+// Catalog is what a store has of one cluster.
+type Catalog struct {
+	runs    []*run
+	horizon int64 // earlier times have been given up
+	all     [partCount][]located
+	kept    [partCount][]located
+}
+
+// located is a stretch whose end is filled in.
+type located struct {
+	stretch
+	run *run
+}
+
+func loadRuns(ctx context.Context, from objects.Store) ([]*run, error) {
+	names, err := from.List(ctx, "")
+	if err != nil {
+		return nil, fmt.Errorf("list the backups: %w", err)
+	}
+	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, runPrefix) })
+	runs := make([]*run, len(names))
+	var loading errgroup.Group
+	loading.SetLimit(atOnce)
+	for i, name := range names {
+		loading.Go(func() (err error) {
+			if runs[i], err = loadRun(ctx, from, name); errors.Is(err, ErrDamaged) {
+				return fmt.Errorf("%w. To go on without that run, move the folder %s out of the store", err, name)
+			}
+			return err
+		})
+	}
+	err = loading.Wait()
+	return slices.DeleteFunc(runs, func(r *run) bool { return r == nil }), err
+}
+
+// Load reads no piece, and needs no key. The cluster's ID may be 0 if the store has only one.
+func Load(ctx context.Context, from objects.Store, cluster uint64) (*Catalog, error) {
+	runs, err := loadRuns(ctx, from)
+	if err != nil {
+		return nil, err
+	}
+	if cluster == 0 {
+		if cluster, err = onlyCluster(runs); err != nil {
+			return nil, err
+		}
+	}
+	c := &Catalog{runs: slices.DeleteFunc(runs, func(r *run) bool { return r.Cluster != cluster })}
+	if len(c.runs) == 0 {
+		return nil, errNothing
+	}
+	for _, r := range c.runs {
+		for _, s := range r.Stretches {
+			s.To = r.last(s)
+			c.all[s.Part] = append(c.all[s.Part], located{s, r})
+		}
+	}
+	var horizon int64
+	if err := readRecord(ctx, from, horizonName(cluster), &horizon); err != nil && !errors.Is(err, objects.ErrMissing) {
+		return nil, err
+	}
+	c.moveHorizon(horizon)
+	return c, nil
+}
+
+var errNothing = errors.New("the store has no backup of that cluster")
+
+func onlyCluster(runs []*run) (uint64, error) {
+	ends := map[uint64]int64{}
+	for _, r := range runs {
+		ends[r.Cluster] = max(ends[r.Cluster], r.End.At)
+	}
+	var found []string
+	for _, id := range slices.Sorted(maps.Keys(ends)) {
+		if len(ends) == 1 {
+			return id, nil
+		}
+		found = append(found, fmt.Sprintf("%016x, until %s", id, show(ends[id])))
+	}
+	if len(found) == 0 {
+		return 0, errors.New("the store has no backup")
+	}
+	return 0, fmt.Errorf("the store has backups of several clusters: choose one with --cluster-id (%s)", strings.Join(found, "; "))
+}
+
+func show(at int64) string { return timeOf(at).Format("2006-01-02T15:04:05.000Z07:00") }
+
+func (c *Catalog) moveHorizon(to int64) {
+	c.horizon = to
+	for p, all := range c.all {
+		reached := map[string]int64{} // by each site, from the horizon
+		for _, s := range all {
+			if s.From.At <= to {
+				reached[s.run.Site] = max(reached[s.run.Site], s.To.At)
+			}
+		}
+		byTwo := secondLatest(reached)
+		// One that ended before the horizon is still needed if its site has nothing later for that time, unless the other two sites have.
+		c.kept[p] = slices.DeleteFunc(slices.Clone(all), func(s located) bool {
+			return s.To.At < to && s.To.At < max(reached[s.run.Site], byTwo)
+		})
+	}
+}
+
+// secondLatest is the time that two sites have reached, or 0.
+func secondLatest(bySite map[string]int64) int64 {
+	times := append([]int64{0, 0}, slices.Sorted(maps.Values(bySite))...)
+	return times[len(times)-2]
+}
+
+// floor is a run's first segment that is still needed, or 0 if the whole run has expired.
+func (c *Catalog) floor(r *run) uint64 {
+	floor, needed := max(r.End.Segment, 1), r.End.At >= c.horizon
+	if r.Building != 0 && needed {
+		floor = r.Building
+	}
+	for _, kept := range c.kept {
+		for _, s := range kept {
+			if s.run == r {
+				floor, needed = min(floor, s.Base.Segment), true
+			}
+		}
+	}
+	if !needed {
+		return 0
+	}
+	return floor
+}
+
+// choose finds the stretch that takes a site's part nearest to a time, and of two such the one with less to replay.
+func (c *Catalog) choose(site string, p Part, at int64) (best located, found bool) {
+	for _, s := range c.kept[p] {
+		if s.run.Site != site || s.From.At > at {
+			continue
+		}
+		if reach, bests := min(s.To.At, at), min(best.To.At, at); !found || reach > bests || reach == bests && s.Base.At > best.Base.At {
+			best, found = s, true
+		}
+	}
+	return best, found
+}
+
+// Sites lists those that have shipped anything, in order.
+func (c *Catalog) Sites() (sites []string) {
+	for _, r := range c.runs {
+		sites = append(sites, r.Site)
+	}
+	slices.Sort(sites)
+	return slices.Compact(sites)
+}
+
+// reach is the instant, no later than the given one, to which the cluster can be restored. Two sites have every part as it was then or later,
+// and so one of them has each edit that had been acknowledged.
+func (c *Catalog) reach(at int64) (int64, error) {
+	if at < c.horizon {
+		return 0, fmt.Errorf("that time has expired: the earliest that is kept is %s", show(c.horizon))
+	}
+	reach, sites := at, c.Sites()
+	for p := range partCount {
+		times := map[string]int64{}
+		for _, site := range sites {
+			if s, found := c.choose(site, p, at); found {
+				times[site] = s.To.At
+			}
+		}
+		if len(times) < mesh.Sites-1 {
+			return 0, fmt.Errorf("by that time %d of the sites had shipped a whole copy of %v, and a restore needs two", len(times), p)
+		}
+		reach = min(reach, secondLatest(times))
+	}
+	return reach, nil
+}

@@ -1,0 +1,110 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"quillmesh.dev/quillmesh/internal/node/backup/objects"
+)
+
+// Every node deletes what has expired of every run, since a run's own node may be gone. They need no order among them:
+// what has expired follows from the indexes and the horizon, and the horizon is written first.
+
+var errRunLost = errors.New("the store has lost some of what this node shipped")
+
+// tend deletes what has expired, and looks whether the node's own run is still there. It returns that run's first segment that is kept.
+func tend(ctx context.Context, config Config, own run, now time.Time) (floor uint64, err error) {
+	if found, err := loadRun(ctx, config.Store, own.name); found == nil && (err == nil || errors.Is(err, ErrDamaged)) {
+		return 0, errors.Join(errRunLost, err)
+	}
+	c, err := Load(ctx, config.Store, own.Cluster)
+	if err != nil {
+		return 0, err
+	}
+	if i := slices.IndexFunc(c.runs, func(r *run) bool { return r.name == own.name }); i >= 0 {
+		floor = c.floor(c.runs[i])
+		if err := checkBases(ctx, config.Store, c.runs[i]); err != nil {
+			return 0, err
+		}
+	}
+	return floor, c.expire(ctx, config.Store, own.Cluster, now.UnixMilli(), config.Keep)
+}
+
+// checkBases looks for the oldest piece that a run goes on from. A bucket's own rule of expiry would take that one first.
+func checkBases(ctx context.Context, in objects.Store, r *run) error {
+	oldest := r.End.Segment
+	for _, s := range r.Stretches {
+		if s.To.Segment == 0 {
+			oldest = min(oldest, s.Base.Segment)
+		}
+	}
+	if oldest == 0 {
+		return nil
+	}
+	_, err := get(ctx, in, segmentName(r.name, oldest))
+	if errors.Is(err, ErrDamaged) {
+		return errors.Join(errRunLost, err)
+	}
+	return err
+}
+
+// expire counts back from a time that two sites have reached. So one wrong clock deletes nothing, and neither does a failure to ship.
+func (c *Catalog) expire(ctx context.Context, in objects.Store, cluster uint64, now int64, keep time.Duration) error {
+	latest := map[string]int64{}
+	for _, r := range c.runs {
+		latest[r.Site] = max(latest[r.Site], r.End.At)
+	}
+	if horizon := min(now, secondLatest(latest)) - keep.Milliseconds(); horizon > c.horizon {
+		if err := put(ctx, in, encodeRecord(horizonName(cluster), horizon)); err != nil {
+			return err
+		}
+		c.moveHorizon(horizon)
+	}
+	var failures error
+	for _, r := range c.runs {
+		if err := deleteBefore(ctx, in, r.name, c.floor(r)); err != nil {
+			failures = errors.Join(failures, fmt.Errorf("delete from %s: %w", r.name, err))
+		}
+	}
+	return failures
+}
+
+// deleteBefore deletes a run's segments before the given one, or the whole run if that is 0.
+func deleteBefore(ctx context.Context, in objects.Store, run string, floor uint64) error {
+	if floor == 1 {
+		return nil
+	}
+	isKept := func(name string) bool { return floor != 0 && name >= segmentName(run, floor) }
+	groups, err := in.List(ctx, run+"/pieces")
+	if err != nil {
+		return err
+	}
+	for _, group := range groups {
+		if group = run + "/pieces/" + group; isKept(group) {
+			break
+		}
+		names, err := in.List(ctx, group)
+		var deleting errgroup.Group
+		deleting.SetLimit(atOnce)
+		for _, name := range names {
+			if name = group + "/" + name; !isKept(name) {
+				deleting.Go(func() error { return in.Delete(ctx, name) })
+			}
+		}
+		if err := errors.Join(err, deleting.Wait()); err != nil {
+			return err
+		}
+	}
+	if floor != 0 {
+		return nil
+	}
+	if err := in.Delete(ctx, endName(run)); err != nil {
+		return err
+	}
+	return in.Delete(ctx, indexName(run))
+}

@@ -1,0 +1,41 @@
+package objects
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+func TestAFolderLeavesRoomOnItsDisk(t *testing.T) {
+	defer func(real func(string) (vfs.DiskUsage, error)) { diskUsage = real }(diskUsage)
+	diskUsage = func(string) (vfs.DiskUsage, error) {
+		return vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: 2<<30 + 10}, nil
+	}
+	f := folder(t.TempDir())
+	if err := f.Put(t.Context(), "small", make([]byte, 10)); err != nil {
+		t.Error(err)
+	}
+	if err := f.Put(t.Context(), "large", make([]byte, 11)); err == nil || !strings.Contains(err.Error(), "is full") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestABucketTalksOnlyToItsEndpoint(t *testing.T) {
+	other := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { t.Error("another server was called") }))
+	defer other.Close()
+	endpoint := httptest.NewServer(http.RedirectHandler(other.URL, http.StatusTemporaryRedirect))
+	defer endpoint.Close()
+	store, err := Open(endpoint.URL+"/bucket", Keys{"access", "secret"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := store.Get(t.Context(), "x"); err == nil {
+		t.Error("a redirect passed for an object")
+	}
+	if _, err := (&http.Client{Transport: onlyTo{"localhost", newTransport()}}).Get(other.URL); err == nil {
+		t.Error("a request went to a host that was not named")
+	}
+}

@@ -1,0 +1,175 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/core/replica"
+	"quillmesh.dev/quillmesh/internal/kv"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// Disk is an empty store to restore into.
+type Disk interface {
+	kv.Disk
+	RaiseFormat(wire.Format) error
+}
+
+// Plan says how one site's disk is to be restored.
+type Plan struct {
+	// Reach is the time up to which the restored cluster will have every acknowledged edit.
+	Reach time.Time
+	// Lacks counts the shards of which the site had shipped no copy. It will fetch them from the others.
+	Lacks int
+
+	catalog *Catalog
+	at      int64
+	chosen  []located
+}
+
+func millis(at time.Time) int64 {
+	if at.IsZero() {
+		return math.MaxInt64
+	}
+	return at.UnixMilli()
+}
+
+// Plan takes the zero time for the latest. It fails unless the whole cluster can be restored to that time, with this site.
+func (c *Catalog) Plan(site string, at time.Time) (*Plan, error) {
+	plan := &Plan{catalog: c, at: millis(at)}
+	reach, err := c.reach(plan.at)
+	if err != nil {
+		return nil, err
+	}
+	plan.Reach = timeOf(reach)
+	for p := range partCount {
+		if s, found := c.choose(site, p, plan.at); found {
+			plan.chosen = append(plan.chosen, s)
+		} else if plan.Lacks++; p == Own {
+			return nil, fmt.Errorf("the store has no copy of a site %q for that time; it knows of %q. If the name is right, restore the other two and start this one on empty disks", site, c.Sites())
+		}
+	}
+	return plan, nil
+}
+
+// Only leaves out the other parts.
+func (plan *Plan) Only(parts Parts) {
+	plan.chosen = slices.DeleteFunc(plan.chosen, func(s located) bool { return !parts[s.Part] })
+}
+
+// Restore writes the site's parts as they were, without the documents that have been erased since.
+func (r Reader) Restore(ctx context.Context, plan *Plan, to Disk) error {
+	erased, err := r.erased(ctx, plan.catalog)
+	if err != nil {
+		return err
+	}
+	for _, run := range plan.catalog.runs {
+		if chosen := slices.DeleteFunc(slices.Clone(plan.chosen), func(s located) bool { return s.run != run }); len(chosen) > 0 {
+			if err := r.replay(ctx, chosen, plan.at, to); err != nil {
+				return err
+			}
+		}
+	}
+	var byShard [mesh.Shards][]string
+	for _, name := range slices.Sorted(maps.Keys(erased)) {
+		byShard[mesh.ShardOf(name)] = append(byShard[mesh.ShardOf(name)], name)
+	}
+	for shard, names := range byShard {
+		if len(names) > 0 {
+			if err := replica.EraseStopped(to, mesh.Shard(shard), names); err != nil {
+				return fmt.Errorf("erase from shard %d: %w", shard, err)
+			}
+		}
+	}
+	var batch kv.Batch
+	batch.Delete(keyStop)
+	return to.Commit(batch)
+}
+
+// replay makes the commits of some stretches of one run, up to a time.
+func (r Reader) replay(ctx context.Context, chosen []located, at int64, to Disk) error {
+	var of [partCount]stretch // zero for the other parts, so that no segment is within it
+	run, first, last := chosen[0].run, uint64(math.MaxUint64), uint64(0)
+	for _, s := range chosen {
+		of[s.Part], first, last = s.stretch, min(first, s.Base.Segment), max(last, s.To.Segment)
+	}
+	wantsRows := func(p Part, n uint64) bool { return of[p].Base.Segment <= n && n <= of[p].From.Segment }
+	out := writer{to: to}
+	for s, err := range r.segments(ctx, run, first, last, wantsRows) {
+		if err != nil {
+			return err
+		}
+		for _, claim := range chosen {
+			if err := s.bearsOut(claim); err != nil {
+				return err
+			}
+		}
+		if err := s.replay(at, &out, func(p Part) bool { return of[p].Base.Segment < s.number && s.number <= of[p].To.Segment }); err != nil {
+			return damaged(segmentName(run.name, s.number), "%w", err)
+		}
+		if err := out.after(s); err != nil {
+			return err
+		}
+		if s.At > at {
+			break
+		}
+	}
+	return out.flush()
+}
+
+// replay gives the commits of the parts that are followed, and then the rows that were fetched.
+func (s *readSegment) replay(until int64, out *writer, follows func(Part) bool) error {
+	for _, commit := range s.commits {
+		if commit.at > until {
+			return nil
+		}
+		if err := eachOp(commit.ops, func(p Part, op kv.Op) {
+			if follows(p) {
+				out.add(p, op)
+			}
+		}); err != nil {
+			return err
+		}
+	}
+	for _, rows := range s.rows {
+		if err := eachOp(rows, out.add); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// writer joins segments into large commits.
+type writer struct {
+	to       Disk
+	batch    kv.Batch
+	segments int
+	bytes    int
+	format   wire.Format
+}
+
+func (w *writer) add(_ Part, op kv.Op) {
+	w.batch, w.bytes = append(w.batch, op), w.bytes+len(op.Key)+len(op.Value)
+}
+
+func (w *writer) after(s *readSegment) error {
+	w.format = max(w.format, s.Format)
+	if w.segments++; w.bytes < 4<<20 && w.segments < 32 { // A batch keeps the whole of its segments in memory.
+		return nil
+	}
+	return w.flush()
+}
+
+func (w *writer) flush() error {
+	if err := w.to.RaiseFormat(w.format); err != nil {
+		return err
+	}
+	batch := w.batch
+	w.batch, w.bytes, w.segments = nil, 0, 0
+	return w.to.Commit(batch)
+}

@@ -1,0 +1,403 @@
+package backup
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"filippo.io/age"
+	"golang.org/x/sync/errgroup"
+
+	"quillmesh.dev/quillmesh/internal/kv"
+	"quillmesh.dev/quillmesh/internal/node/backup/objects"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// Config is what the operator chooses.
+type Config struct {
+	Store      objects.Store
+	Recipients []age.Recipient
+	// Keep is how far back a restore can go.
+	Keep time.Duration
+}
+
+// Source is a node, as its Shipper sees it.
+type Source struct {
+	Tap        *Tap
+	Site, Node string
+	Cluster    func() uint64 // its ID, which is 0 until it is founded
+	Format     func() wire.Format
+	Hosted     func() Parts // what the node should ship
+	Full       func() Parts // of those, what it has a full copy of
+	CannotRead func()       // says that the disk may be damaged
+}
+
+const (
+	// cutEvery is about half of what a loss of all sites may cost, which leaves time to send a segment again.
+	cutEvery = 2 * time.Second
+	// A segment's rows are sized so that it is sent within about a second, since the next commits wait behind it.
+	leastRows, mostRows = 128 << 10, 8 << 20
+	// stopWithin is how long a stop waits for the store.
+	stopWithin = 2 * time.Second
+)
+
+// Shipper sends a node's commits to a store, with bases where they are needed, and deletes what has expired.
+type Shipper struct {
+	config Config
+	source Source
+	every  time.Duration
+
+	abort    context.CancelFunc
+	stopping chan struct{}
+	ended    chan struct{}
+	onDisk   sync.Mutex // held while it uses the disk, which is closed once Stop has returned
+	stopped  bool
+
+	shippedBytes  atomic.Uint64
+	expiryFailing atomic.Bool
+	mu            sync.Mutex
+	currentAt     [partCount]int64
+}
+
+// Start ships until Stop.
+func Start(config Config, source Source) *Shipper { return start(config, source, cutEvery) }
+
+func start(config Config, source Source, every time.Duration) *Shipper {
+	s := &Shipper{config: config, source: source, every: every, stopping: make(chan struct{}), ended: make(chan struct{})}
+	for p := range s.currentAt {
+		s.currentAt[p] = source.Tap.now().UnixMilli()
+	}
+	ctx, abort := context.WithCancel(context.Background())
+	s.abort = abort
+	last := s.lastStop()
+	go func() {
+		defer close(s.ended)
+		for source.Cluster() == 0 {
+			if !s.pause(ctx, every/10) {
+				return
+			}
+		}
+		for ; ; last = (stop{}) {
+			err := s.shipRun(ctx, last)
+			if err == nil || ctx.Err() != nil {
+				return
+			}
+			slog.Error("the backup begins again, with new bases", "because", err)
+			if !s.pause(ctx, every) {
+				return
+			}
+		}
+	}()
+	return s
+}
+
+// pause reports whether to go on.
+func (s *Shipper) pause(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-s.stopping:
+	case <-ctx.Done():
+	}
+	return false
+}
+
+// Stop ships the last commits, if the store takes them soon. The disk must take no more, or the next process will need new bases.
+func (s *Shipper) Stop() {
+	close(s.stopping)
+	select {
+	case <-s.ended:
+	case <-time.After(stopWithin): // A folder on a dead server may never answer.
+	}
+	s.abort()
+	s.onDisk.Lock()
+	defer s.onDisk.Unlock()
+	s.stopped = true
+}
+
+func (s *Shipper) withDisk(use func() error) error {
+	s.onDisk.Lock()
+	defer s.onDisk.Unlock()
+	if s.stopped {
+		return context.Canceled
+	}
+	return use()
+}
+
+// Age is how far the store is behind this node, in the part where that is most.
+func (s *Shipper) Age() time.Duration {
+	hosted, now := s.source.Hosted(), s.source.Tap.now().UnixMilli()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	oldest := now
+	for p, at := range s.currentAt {
+		if hosted[p] {
+			oldest = min(oldest, at)
+		}
+	}
+	return time.Duration(now-oldest) * time.Millisecond
+}
+
+// ShippedBytes counts from the start.
+func (s *Shipper) ShippedBytes() uint64 { return s.shippedBytes.Load() }
+
+// ExpiryFailing reports whether the last attempt to delete what has expired has failed.
+func (s *Shipper) ExpiryFailing() bool { return s.expiryFailing.Load() }
+
+// stop is a disk's last commit after a clean stop. It says that the store has all those before it, so that the run can go on.
+type stop struct {
+	Run     string
+	Segment uint64
+	Commit  uint64
+}
+
+var keyStop = []byte("b/stopped")
+
+func (s *Shipper) lastStop() (last stop) {
+	row, _ := s.source.Tap.disk.Get(keyStop) // Without it there are new bases.
+	if _, found := s.source.Tap.disk.Found(); json.Unmarshal(row, &last) != nil || last.Commit != found {
+		return stop{}
+	}
+	return last
+}
+
+// openRun goes on with the last process's run, unless a copy of this disk has done so already.
+func (s *Shipper) openRun(ctx context.Context, last stop) (r run, err error) {
+	var earlier *run
+	if last.Run != "" {
+		err = s.persist(ctx, 0, func() (err error) {
+			if earlier, err = loadRun(ctx, s.config.Store, last.Run); errors.Is(err, ErrDamaged) {
+				return nil
+			}
+			return err
+		})
+	}
+	if earlier != nil && earlier.End.Segment == last.Segment && !s.mayHaveExpired(earlier.End.At) {
+		return *earlier, nil
+	} else if err != nil {
+		return r, err
+	}
+	r = newRun(s.source)
+	err = s.persist(ctx, 0, func() error {
+		r.End.At = s.source.Tap.now().UnixMilli()
+		return begin(ctx, s.config.Store, r)
+	})
+	return r, err
+}
+
+func begin(ctx context.Context, to objects.Store, r run) error {
+	if err := put(ctx, to, encodeRecord(indexName(r.name), r.index)); err != nil {
+		return err
+	}
+	return put(ctx, to, encodeRecord(endName(r.name), r.End))
+}
+
+// mayHaveExpired reports whether other nodes might soon take a run that has been silent since then for a dead one.
+func (s *Shipper) mayHaveExpired(at int64) bool {
+	return at != 0 && s.source.Tap.now().Sub(timeOf(at)) > s.config.Keep/2
+}
+
+var errSilentTooLong = errors.New("the store has taken nothing for half of the time that backups are kept")
+
+// persist repeats a request until it succeeds, or the run that last shipped at the given time must be given up.
+func (s *Shipper) persist(ctx context.Context, shippedAt int64, request func() error) error {
+	var toldAt time.Time
+	for pause := s.every / 20; ; pause = min(2*pause, s.every) {
+		if s.mayHaveExpired(shippedAt) {
+			return errSilentTooLong
+		}
+		err := request()
+		if err == nil && !toldAt.IsZero() {
+			slog.Info("the store of backups works again")
+		}
+		if err == nil || ctx.Err() != nil {
+			return err
+		}
+		if time.Since(toldAt) > time.Minute {
+			toldAt = time.Now()
+			slog.Error("cannot ship the backup: edits go on, and it is tried again", "error", err)
+		}
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+			return err
+		}
+	}
+}
+
+// pipe carries one run's segments from its cutter to the store.
+type pipe struct {
+	segments chan *segment
+	bytes    atomic.Int64  // of those that are not yet sent
+	drained  chan struct{} // none is left
+	rows     atomic.Int64  // how many bytes of them a segment may have
+	floor    atomic.Uint64 // earlier segments have been deleted
+}
+
+// shipRun returns nil after a clean stop.
+func (s *Shipper) shipRun(parent context.Context, last stop) error {
+	r, err := s.openRun(parent, last)
+	if err != nil {
+		return err
+	}
+	c, err := newCutter(s.source, s.config, r)
+	if err != nil {
+		return err
+	}
+	const hoursOfSegments = 4096
+	p := &pipe{segments: make(chan *segment, hoursOfSegments), drained: make(chan struct{}, 1)}
+	p.rows.Store(4 * leastRows)
+	ctx, cancel := context.WithCancelCause(parent)
+	defer cancel(nil)
+	go func() { cancel(s.keepExpiring(ctx, r, p)) }()
+
+	var final *segment
+	work, running := errgroup.WithContext(ctx)
+	work.Go(func() error { return s.keepSending(running, p, r.End.At) })
+	work.Go(func() (err error) {
+		defer close(p.segments)
+		final, err = s.keepCutting(running, c, p)
+		return err
+	})
+	if err := work.Wait(); ctx.Err() != nil {
+		s.disown(parent, r)
+		return context.Cause(ctx)
+	} else if err != nil {
+		return err
+	}
+	var batch kv.Batch
+	row, _ := json.Marshal(stop{c.name, c.End.Segment, final.commit + 1})
+	batch.Set(keyStop, row)
+	if s.source.Full()[Own] { // Otherwise the disk may have no room.
+		_ = s.withDisk(func() error { return s.source.Tap.disk.Commit(batch) }) // Without it there are new bases.
+	}
+	return nil
+}
+
+// disown gives a run whose index was deleted an empty one. What it has shipped since would otherwise look like damage, and never expire.
+func (s *Shipper) disown(ctx context.Context, r run) {
+	_ = s.persist(ctx, 0, func() error { // It fails only as the node stops.
+		if _, err := s.config.Store.Get(ctx, indexName(r.name)); !errors.Is(err, objects.ErrMissing) {
+			return err
+		}
+		return begin(ctx, s.config.Store, run{r.name, newRun(s.source).index})
+	})
+}
+
+// keepCutting returns the last segment. While too much waits for the store it cuts none, and leaves the tap to overflow.
+func (s *Shipper) keepCutting(ctx context.Context, c *cutter, p *pipe) (last *segment, err error) {
+	var rested <-chan time.Time
+	var took time.Duration
+	for ticks, stopping := time.Tick(s.every), false; !stopping; {
+		select {
+		case <-ticks:
+		case <-rested:
+		case <-s.source.Tap.filling:
+		case <-p.drained:
+			if last.moreRows && last.rows > 0 {
+				rested = time.After(took) // A base takes half a core at most.
+			}
+			continue
+		case <-s.stopping:
+			stopping = true
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+		waiting, rows := p.bytes.Load(), 0
+		if !stopping && (waiting > int64(s.source.Tap.limit) || len(p.segments) >= cap(p.segments)-1) {
+			continue
+		} else if !stopping && waiting == 0 {
+			rows = min(int(p.rows.Load()), s.source.Tap.limit/4)
+		}
+		began := time.Now()
+		c.forget(p.floor.Load())
+		if err := s.withDisk(func() (err error) { last, err = c.cut(rows); return err }); err != nil {
+			return nil, err
+		}
+		took, rested = time.Since(began), nil
+		p.bytes.Add(int64(last.bytes))
+		p.segments <- last
+	}
+	return last, nil
+}
+
+func (s *Shipper) keepSending(ctx context.Context, p *pipe, shippedAt int64) error {
+	for next := range p.segments {
+		began := time.Now()
+		if err := s.persist(ctx, shippedAt, func() error { return next.send(ctx, s.config.Store) }); err != nil {
+			return err
+		}
+		if took, rows := time.Since(began), p.rows.Load(); took > s.every*3/4 {
+			p.rows.Store(max(rows/2, leastRows))
+		} else if took < s.every/4 && int64(next.rows) >= rows {
+			p.rows.Store(min(2*rows, mostRows))
+		}
+		shippedAt = next.at
+		s.noteShipped(next)
+		if p.bytes.Add(-int64(next.bytes)) == 0 {
+			signal(p.drained)
+		}
+	}
+	return nil
+}
+
+func (s *Shipper) noteShipped(sent *segment) {
+	s.shippedBytes.Add(uint64(sent.bytes))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for p, current := range sent.current {
+		if current {
+			s.currentAt[p] = sent.at
+		}
+	}
+}
+
+// send may be repeated. No record is written before what it refers to.
+func (s *segment) send(ctx context.Context, to objects.Store) error {
+	var sending errgroup.Group
+	sending.SetLimit(atOnce)
+	for _, piece := range s.pieces {
+		sending.Go(func() error { return put(ctx, to, piece) })
+	}
+	if err := sending.Wait(); err != nil {
+		return err
+	}
+	s.pieces = nil
+	if s.index != nil {
+		if err := put(ctx, to, *s.index); err != nil {
+			return err
+		}
+	}
+	return put(ctx, to, s.end)
+}
+
+func put(ctx context.Context, to objects.Store, o object) error {
+	if err := to.Put(ctx, o.name, o.content); err != nil {
+		return fmt.Errorf("write %s: %w", o.name, err)
+	}
+	return nil
+}
+
+// keepExpiring returns only if the store has lost the run, as when it was emptied, or the context ends.
+func (s *Shipper) keepExpiring(ctx context.Context, r run, p *pipe) error {
+	for {
+		select {
+		case <-time.After(min(s.config.Keep/100, 10*time.Minute)):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		floor, err := tend(ctx, s.config, r, s.source.Tap.now())
+		if errors.Is(err, errRunLost) {
+			return err
+		}
+		p.floor.Store(floor)
+		if s.expiryFailing.Store(err != nil); err != nil && ctx.Err() == nil {
+			slog.Error("cannot delete expired backups, which may hold erased text: trying again later", "error", err)
+		}
+	}
+}

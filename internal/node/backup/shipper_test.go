@@ -1,0 +1,138 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+)
+
+const quickly = 20 * time.Millisecond
+
+func (w *world) eventually(what string, done func() bool) {
+	w.Helper()
+	for deadline := time.Now().Add(time.Minute); !done(); time.Sleep(quickly) {
+		if time.Now().After(deadline) {
+			w.Fatalf("waited in vain until %s", what)
+		}
+	}
+}
+
+func (s *site) awaitShipped(shipper *Shipper) {
+	s.Helper()
+	s.pass(time.Millisecond)
+	s.eventually("all is shipped", func() bool { return shipper.Age() == 0 })
+}
+
+func (s *site) wantRestored(p Part) {
+	s.Helper()
+	_, disk, err := s.restore(s.name, time.Time{})
+	if must(s, err); contentOf(s, disk, p) != contentOf(s, s.disk, p) {
+		s.Fatalf("restored %.200q, and the disk has %.200q", contentOf(s, disk, p), contentOf(s, s.disk, p))
+	}
+}
+
+func (w *world) runs() int {
+	names, _ := w.store.List(w.Context(), "")
+	return strings.Count(strings.Join(names, " "), runPrefix)
+}
+
+func TestAStoreThatHangsOrFailsHoldsUpNoCommitAndTakesBoundedMemory(t *testing.T) {
+	const limit = 64 << 10
+	for _, hangs := range []bool{true, false} {
+		w := newWorld(t, time.Hour, limit)
+		w.sites[1].ship(0)
+		s := w.sites[0]
+		w.sites = w.sites[1:]
+		w.shipAll()
+		shipper := start(w.config, s.source, quickly)
+		s.awaitShipped(shipper)
+		mended := make(chan struct{})
+		w.store.change(func() {
+			w.store.beforePut = func(context.Context) error {
+				if hangs {
+					<-mended
+				}
+				return errors.New("no room")
+			}
+		})
+		noise, source := make([]byte, 8<<10), rand.NewChaCha8([32]byte{})
+		for i := range 200 {
+			source.Read(noise)
+			s.set(2, fmt.Sprint(i%10), string(noise))
+			w.pass(time.Second)
+		}
+		if age, kept := shipper.Age(), s.source.Tap.bytes.Load(); age < 199*time.Second || kept > limit+1<<10 {
+			t.Errorf("the backup is said to be %v old, and the tap has %d bytes", age, kept)
+		}
+		before := shipper.ShippedBytes()
+		w.store.change(func() { w.store.beforePut = nil })
+		close(mended)
+		s.awaitShipped(shipper)
+		if sent := shipper.ShippedBytes() - before; sent > 800<<10 {
+			t.Errorf("%d bytes of 1.6 MB were waiting", sent)
+		}
+		shipper.Stop()
+		s.wantRestored(2)
+	}
+}
+
+func TestOnlyACleanStopSparesANewBase(t *testing.T) {
+	w := newWorld(t, time.Hour, 1<<20)
+	s := w.sites[0]
+	w.sites = w.sites[1:]
+	w.shipAll()
+	process := func(value string, wantRuns int) {
+		t.Helper()
+		s.open()
+		s.set(2, "early "+value, value)
+		shipper := start(w.config, s.source, quickly)
+		s.awaitShipped(shipper)
+		s.set(2, "late "+value, value)
+		close(shipper.stopping)
+		<-shipper.ended // however slow the machine is
+		shipper.abort()
+		if s.wantRestored(2); w.runs()-2 != wantRuns {
+			t.Fatalf("after %q there are %d runs, want %d", value, w.runs()-2, wantRuns)
+		}
+		must(t, w.verify())
+	}
+	process("the first", 1)
+	process("a clean stop", 1)
+	s.set(2, "unshipped", "x")
+	process("a commit that was not shipped", 2)
+
+	row, err := s.disk.Get(keyStop)
+	must(t, err)
+	process("another clean stop", 2)
+	_, last := s.disk.Found()
+	s.open()
+	shipper := &Shipper{config: w.config, source: s.source, every: quickly}
+	old := shipper.lastStop()
+	if !strings.Contains(string(row), old.Run) || old.Commit <= last {
+		t.Fatalf("the stops are %s and %+v", row, old)
+	}
+	old.Segment--
+	if r, err := shipper.openRun(t.Context(), old); err != nil || r.name == old.Run {
+		t.Errorf("an old copy of the disk went on with the run: %v", err)
+	}
+}
+
+func TestAStoreThatWasEmptiedIsFilledAgain(t *testing.T) {
+	w := newWorld(t, 5*time.Second, 1<<20)
+	s := w.sites[0]
+	s.set(2, "key", "value")
+	shipper := start(w.config, s.source, quickly)
+	defer shipper.Stop()
+	s.awaitShipped(shipper)
+	w.store.change(func() { clear(w.store.objects) })
+	w.sites = w.sites[1:]
+	w.shipAll()
+	w.eventually("it can be restored", func() bool {
+		_, disk, err := w.restore(s.name, time.Time{})
+		return err == nil && contentOf(t, disk, 2) == "key=value "
+	})
+}

@@ -1,0 +1,129 @@
+package backup
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/kv"
+	"quillmesh.dev/quillmesh/internal/node/store"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// Tap keeps a disk's commits until they are shipped. It never makes one wait: if it is full, it notes which parts have a hole.
+type Tap struct {
+	disk    *store.Store
+	now     func() time.Time
+	limit   int
+	bytes   atomic.Int64
+	filling chan struct{}
+
+	mu     sync.Mutex
+	open   taken
+	lastAt int64
+}
+
+// taken is what was committed between two cuts.
+type taken struct {
+	commits []commit
+	holes   Parts
+	at      int64 // of the cut
+}
+
+type commit struct {
+	at  int64 // in Unix milliseconds, which never go back within a run
+	ops []byte
+}
+
+// NewTap must be called before the disk's first commit. It keeps up to so many bytes, and its Shipper as many again.
+func NewTap(disk *store.Store, limit int) *Tap {
+	t := &Tap{disk: disk, now: time.Now, limit: limit, filling: make(chan struct{}, 1)}
+	disk.Follow(t.observe)
+	return t
+}
+
+// observe copies the batch before it takes its place among the commits, so that a large one holds up no other.
+func (t *Tap) observe(batch kv.Batch) (inOrder func()) {
+	size := 0
+	for _, op := range batch {
+		size += len(op.Key) + len(op.Value) + 12
+	}
+	if int(t.bytes.Load())+size > t.limit {
+		return func() { t.drop(batch) }
+	}
+	ops := make(wire.Writer, 0, size)
+	for _, op := range batch {
+		addOp(&ops, op)
+	}
+	return func() { t.keep(ops) }
+}
+
+func (t *Tap) keep(ops []byte) {
+	const overhead = 64
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.open.commits = append(t.open.commits, commit{t.stamp(), ops})
+	if t.bytes.Add(int64(cap(ops)+overhead)) > int64(t.limit/4) {
+		signal(t.filling)
+	}
+}
+
+func (t *Tap) drop(batch kv.Batch) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, op := range batch {
+		split(op, func(p Part, _ kv.Op) { t.open.holes[p] = true })
+	}
+}
+
+// stamp needs the lock.
+func (t *Tap) stamp() int64 {
+	t.lastAt = max(t.lastAt, t.now().UnixMilli())
+	return t.lastAt
+}
+
+func (t *Tap) keepAfter(at int64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.lastAt = max(t.lastAt, at)
+	for i := range t.open.commits {
+		t.open.commits[i].at = max(t.open.commits[i].at, at)
+	}
+}
+
+// cut takes the commits so far, once they are durable. The view shows the disk just after them, and number is the last one's.
+func (t *Tap) cut() (got taken, view kv.View, number uint64) {
+	view, number = t.disk.ViewBetweenCommits(func() {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		got, t.open = t.open, taken{}
+		got.at = t.stamp()
+		t.bytes.Store(0)
+	})
+	return got, view, number
+}
+
+func addOp(w *wire.Writer, op kv.Op) {
+	w.Byte(byte(op.Verb))
+	w.Bytes(op.Key)
+	w.Bytes(op.Value)
+}
+
+// eachOp undoes addOp, and splits each op by part.
+func eachOp(ops []byte, visit func(Part, kv.Op)) error {
+	r := wire.NewReader(ops)
+	for len(r.Rest()) > 0 && r.Err() == nil {
+		if op := (kv.Op{Verb: kv.Verb(r.Byte()), Key: r.Bytes(), Value: r.Bytes()}); r.Err() == nil {
+			split(op, visit)
+		}
+	}
+	return r.Err()
+}
+
+// signal wakes whoever waits on a channel of capacity one.
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,117 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/kv"
+)
+
+// Summary says to which times a cluster can be restored.
+type Summary struct {
+	Earliest, Latest time.Time
+	Sites            []SiteSummary
+}
+
+// SiteSummary is what one site has shipped.
+type SiteSummary struct {
+	Name   string
+	Latest time.Time // of the part that is furthest behind
+	Lacks  int       // the parts of which it has no copy at all
+}
+
+// Summarize goes by the records alone. It fails if the cluster cannot be restored to any time.
+func (c *Catalog) Summarize() (summary Summary, err error) {
+	for _, site := range c.Sites() {
+		s, latest := SiteSummary{Name: site}, int64(math.MaxInt64)
+		for p := range partCount {
+			if chosen, found := c.choose(site, p, math.MaxInt64); found {
+				latest = min(latest, chosen.To.At)
+				s.Latest = timeOf(latest)
+			} else {
+				s.Lacks++
+			}
+		}
+		summary.Sites = append(summary.Sites, s)
+	}
+	latest, err := c.reach(math.MaxInt64)
+	if err != nil {
+		return summary, err
+	}
+	times := []int64{c.horizon}
+	for _, kept := range c.kept {
+		for _, s := range kept {
+			times = append(times, s.From.At)
+		}
+	}
+	slices.Sort(times)
+	first, _ := slices.BinarySearchFunc(times, 0, func(at int64, _ int) int {
+		if _, err := c.reach(at); err != nil {
+			return -1
+		}
+		return 1
+	})
+	summary.Earliest, summary.Latest = timeOf(times[first]), timeOf(latest)
+	return summary, nil
+}
+
+// Verify reads and checks every piece that a restore of any site to any time could need. It reports the first fault of each run.
+func (r Reader) Verify(ctx context.Context, c *Catalog) (pieces int, err error) {
+	for _, run := range c.runs {
+		count, fault := r.verifyRun(ctx, c, run)
+		pieces, err = pieces+count, errors.Join(err, fault)
+	}
+	if err == nil {
+		_, err = r.erased(ctx, c)
+	}
+	return pieces, err
+}
+
+func (r Reader) verifyRun(ctx context.Context, c *Catalog, run *run) (pieces int, err error) {
+	var claims []located
+	for _, kept := range c.kept {
+		claims = append(claims, slices.DeleteFunc(slices.Clone(kept), func(s located) bool { return s.run != run })...)
+	}
+	floor := c.floor(run)
+	if floor == 0 {
+		return 0, nil
+	}
+	for s, err := range r.segments(ctx, run, floor, run.End.Segment, func(Part, uint64) bool { return true }) {
+		if err == nil {
+			err = r.verifySegment(ctx, run, s, claims)
+		}
+		if err != nil {
+			return pieces, err
+		}
+		pieces += 1 + len(s.Rows)
+	}
+	return pieces, nil
+}
+
+func (r Reader) verifySegment(ctx context.Context, of *run, s *readSegment, claims []located) error {
+	for _, claim := range claims {
+		if err := s.bearsOut(claim); err != nil {
+			return err
+		}
+	}
+	all := slices.Clone(s.rows)
+	for _, commit := range s.commits {
+		all = append(all, commit.ops)
+	}
+	for _, ops := range all {
+		if err := eachOp(ops, func(Part, kv.Op) {}); err != nil {
+			return damaged(segmentName(of.name, s.number), "%w", err)
+		}
+	}
+	if s.Erased == nil {
+		return nil
+	}
+	if _, listed := slices.BinarySearch(of.Erasures, s.number); !listed {
+		return damaged(indexName(of.name), "it leaves out the erasures of segment %d", s.number)
+	}
+	_, _, err := r.piece(ctx, erasedName(of.name, s.number), s.Erased)
+	return err
+}

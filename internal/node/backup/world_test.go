@@ -1,0 +1,220 @@
+package backup
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"filippo.io/age"
+
+	"quillmesh.dev/quillmesh/internal/kv"
+	"quillmesh.dev/quillmesh/internal/kv/kvtest"
+	"quillmesh.dev/quillmesh/internal/node/backup/objects"
+	"quillmesh.dev/quillmesh/internal/node/store"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// memory is a store of objects.
+type memory struct {
+	mu        sync.Mutex
+	objects   map[string][]byte
+	written   int
+	beforePut func(context.Context) error
+}
+
+func (m *memory) Put(ctx context.Context, name string, content []byte) error {
+	m.mu.Lock()
+	before := m.beforePut
+	m.mu.Unlock()
+	if before != nil {
+		if err := before(ctx); err != nil {
+			return err
+		}
+	}
+	m.change(func() { m.objects[name], m.written = content, m.written+len(content) })
+	return nil
+}
+
+func (m *memory) change(do func()) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	do()
+}
+
+func (m *memory) Get(_ context.Context, name string) (content []byte, err error) {
+	if m.change(func() { content = m.objects[name] }); content == nil {
+		err = objects.ErrMissing
+	}
+	return content, err
+}
+
+func (m *memory) names() (names []string) {
+	m.change(func() { names = slices.Sorted(maps.Keys(m.objects)) })
+	return names
+}
+
+func (m *memory) List(_ context.Context, folder string) (names []string, err error) {
+	for _, name := range m.names() {
+		if rest, in := strings.CutPrefix(name, strings.TrimPrefix(folder+"/", "/")); in {
+			rest, _, _ = strings.Cut(rest, "/")
+			names = append(names, rest)
+		}
+	}
+	return slices.Compact(names), nil
+}
+
+func (m *memory) Delete(_ context.Context, name string) error {
+	m.change(func() { delete(m.objects, name) })
+	return nil
+}
+
+// world is three sites of one node each, on a clock that the test moves.
+type world struct {
+	*testing.T
+	store  *memory
+	config Config
+	reader Reader
+	now    atomic.Int64
+	sites  []*site
+}
+
+type site struct {
+	*world
+	name, dir string
+	limit     int
+	disk      *store.Store
+	source    Source
+	full      Parts
+	cutter    *cutter
+}
+
+const testCluster = 7
+
+func newWorld(t *testing.T, keep time.Duration, limit int) *world {
+	key, err := age.GenerateX25519Identity()
+	must(t, err)
+	w := &world{T: t, store: &memory{objects: map[string][]byte{}}}
+	w.config, w.reader = Config{w.store, []age.Recipient{key.Recipient()}, keep}, Reader{w.store, []age.Identity{key}}
+	w.now.Store(1_800_000_000_000)
+	for _, name := range []string{"a", "b", "c"} {
+		s := &site{world: w, name: name, dir: t.TempDir(), limit: limit, full: everyPart()}
+		s.open()
+		t.Cleanup(func() { s.disk.Close() })
+		w.sites = append(w.sites, s)
+	}
+	return w
+}
+
+func everyPart() (all Parts) {
+	for p := range all {
+		all[p] = true
+	}
+	return all
+}
+
+func (w *world) pass(d time.Duration) { w.now.Add(d.Milliseconds()) }
+
+// open starts a process, which has lost what the last one had not shipped.
+func (s *site) open() {
+	if s.disk != nil {
+		must(s, s.disk.Close())
+	}
+	var err error
+	s.disk, err = store.Open(s.dir)
+	must(s, err)
+	tap := NewTap(s.disk, s.limit)
+	tap.now = func() time.Time { return timeOf(s.now.Load()) }
+	s.cutter, s.source = nil, Source{
+		Tap: tap, Site: s.name, Node: s.name, Hosted: everyPart, Full: func() Parts { return s.full },
+		Cluster: func() uint64 { return testCluster }, Format: func() wire.Format { return wire.NewestFormat },
+	}
+}
+
+// ship sends one segment.
+func (s *site) ship(rows int) *segment {
+	var err error
+	if s.cutter == nil {
+		r := newRun(s.source)
+		must(s, begin(s.Context(), s.store, r))
+		s.cutter, err = newCutter(s.source, s.config, r)
+		must(s, err)
+	}
+	next, err := s.cutter.cut(rows)
+	must(s, err)
+	must(s, next.send(s.Context(), s.store))
+	s.pass(time.Millisecond)
+	return next
+}
+
+func (w *world) shipAll() {
+	for _, s := range w.sites {
+		for s.ship(1 << 20).moreRows {
+		}
+	}
+}
+
+func (s *site) tend() {
+	floor, err := tend(s.Context(), s.config, s.cutter.run, timeOf(s.now.Load()))
+	must(s, err)
+	s.cutter.forget(floor)
+}
+
+// table is one that the package knows nothing of.
+func table(p Part) kv.Table {
+	if p == Own {
+		return kv.Table("z/new")
+	}
+	return slices.Clip(append(slices.Clone(shardSpans[p].From), 'Z'))
+}
+
+func (s *site) set(p Part, key, value string) {
+	var batch kv.Batch
+	batch.Set(table(p).Named(key), []byte(value))
+	must(s, s.disk.Commit(batch))
+}
+
+func contentOf(t testing.TB, disk kv.Reader, p Part) string {
+	var all strings.Builder
+	must(t, disk.Scan(table(p), table(p).End(), func(key, value []byte) bool {
+		all.WriteString(table(p).NameOf(key) + "=" + string(value) + " ")
+		return true
+	}))
+	return all.String()
+}
+
+type blankDisk struct{ *kvtest.Disk }
+
+func (blankDisk) RaiseFormat(wire.Format) error { return nil }
+
+func (w *world) restore(site string, at time.Time) (*Plan, kv.Disk, error) {
+	c, err := Load(w.Context(), w.store, 0)
+	if err != nil {
+		return nil, nil, err
+	}
+	plan, err := c.Plan(site, at)
+	if err != nil {
+		return nil, nil, err
+	}
+	disk := blankDisk{kvtest.NewDisk()}
+	return plan, disk, w.reader.Restore(w.Context(), plan, disk)
+}
+
+func (w *world) verify() error {
+	c, err := Load(w.Context(), w.store, 0)
+	if err == nil {
+		_, err = w.reader.Verify(w.Context(), c)
+	}
+	return err
+}

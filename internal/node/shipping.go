@@ -1,0 +1,86 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+
+	"quillmesh.dev/quillmesh/internal/kv"
+	"quillmesh.dev/quillmesh/internal/node/backup"
+	"quillmesh.dev/quillmesh/internal/node/store"
+)
+
+func tapFor(config Config, opened *store.Store) *backup.Tap {
+	if config.Backup == nil {
+		return nil
+	}
+	return backup.NewTap(opened, config.Memory.Backup())
+}
+
+func (n *Node) startShipping() {
+	if n.config.Backup == nil {
+		return
+	}
+	n.shipper = backup.Start(*n.config.Backup, backup.Source{
+		Tap: n.disk.tap, Site: n.Site(), Node: n.Name(), Format: n.Format, Hosted: n.hostedParts, Full: n.fullParts(),
+		Cluster:    func() uint64 { return n.directory.Layout().Table.ClusterID },
+		CannotRead: func() { signal(n.patrolNow) },
+	})
+}
+
+func (n *Node) hostedParts() (parts backup.Parts) {
+	for shard := range n.directory.Layout().Mine.Each() {
+		parts[shard] = true
+	}
+	parts[backup.Own] = true
+	return parts
+}
+
+// fullParts gives a function that waits for no replica. Once the node has ended, its copies are as full as they last were.
+func (n *Node) fullParts() func() backup.Parts {
+	var last backup.Parts
+	return func() (parts backup.Parts) {
+		for shard := range n.directory.Layout().Mine.Each() {
+			parts[shard] = hasFullCopy(n.replicas.Current(shard)) || n.life.Err() != nil && last[shard]
+		}
+		parts[backup.Own] = n.policy.Complete() && n.hasRoomToFollow()
+		last = parts
+		return parts
+	}
+}
+
+func (c collector) collectShipping(m meter) {
+	if c.shipper == nil {
+		return
+	}
+	m.gauge("backup_age_seconds", "How far the store of backups is behind this node, in the shard where that is most.", c.shipper.Age().Seconds())
+	m.gauge("backup_expiry_failing", "Whether expired backups could not be deleted.", one(c.shipper.ExpiryFailing()))
+	m.counter("backup_shipped_bytes_total", "Bytes that the store of backups has taken.", c.shipper.ShippedBytes())
+}
+
+// RestoreShipped is RestoreDisk for what a site's nodes have shipped.
+func RestoreShipped(ctx context.Context, dir string, from backup.Reader, plan *backup.Plan) error {
+	return store.RestoreBy(ctx, dir, func(to *store.Restoring) error { return from.Restore(ctx, plan, to) }, func(restored kv.Disk) error {
+		if err := unclaim(restored); err != nil {
+			return err
+		}
+		return markRestored(restored)
+	})
+}
+
+// unclaim takes the node's name off a disk, so that any node of its site may start on it.
+func unclaim(restored kv.Disk) error {
+	record, err := restored.Get(keyIdentity)
+	if err != nil {
+		return err
+	}
+	var identity map[string]string
+	if err := json.Unmarshal(record, &identity); err != nil {
+		return fmt.Errorf("%w: the node's identity: %v", backup.ErrDamaged, err)
+	}
+	delete(identity, nodeFlag)
+	record, _ = json.Marshal(identity)
+	var batch kv.Batch
+	batch.Set(keyIdentity, record)
+	return restored.Commit(batch)
+}
