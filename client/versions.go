@@ -18,4 +18,14 @@ func (c *Client) ReadNamed(ctx context.Context, doc, name string) (text string, 
 	return version.Text, err
 }
 
+// VersionNames lists a document's named versions.
+func (c *Client) VersionNames(ctx context.Context, doc string) (names []string, err error) {
+	var list struct{ Versions []struct{ Name string } }
+	err = c.call(ctx, request{method: http.MethodGet, path: docPath(doc) + "/versions", query: fresh()}, &list)
+	for _, version := range list.Versions {
+		names = append(names, version.Name)
+	}
+	return names, err
+}
+
 func versionPath(doc, name string) string { return docPath(doc) + "/versions/" + url.PathEscape(name) }

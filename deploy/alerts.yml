@@ -111,6 +111,24 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: A damaged store may still hold erased text. Run quillmesh status at this node, which names its folder.
+      - alert: QuillmeshBackupOld
+        expr: quillmesh_backup_age_seconds > 60
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: This node's latest changes are not in the backup. It may be shipping new bases after a crash or a move. Otherwise its log says why.
+      - alert: QuillmeshBackupOldAtTwoSites
+        expr: count(max by (site) (quillmesh_backup_age_seconds) > 60) > 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: Two sites' backups are old, so a loss of all sites could lose recent edits. Run quillmesh backups verify, and read the nodes' logs.
+      - alert: QuillmeshBackupsDoNotExpire
+        expr: quillmesh_backup_expiry_failing > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: Expired backups, which may hold erased text, cannot be deleted. This node's log says why.
       - alert: QuillmeshCertificateExpiring
         expr: quillmesh_certificate_expiry_timestamp_seconds - time() < 30 * 24 * 3600
         for: 1m

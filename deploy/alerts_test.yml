@@ -239,3 +239,31 @@ tests:
               summary: >-
                 Writes wait in 21 of this node's shards, for northmoor/n1. Paid edits have stopped in every shard.
                 The risk of an override in these shards is: none. Read quillmesh status before you override.
+  - interval: 1m
+    input_series:
+      - {series: 'quillmesh_backup_age_seconds{instance="well",site="a"}', values: '2x90'}
+      - {series: 'quillmesh_backup_age_seconds{instance="troubled",site="b"}', values: '2+60x90'}
+      - {series: 'quillmesh_backup_age_seconds{instance="later",site="c"}', values: '2x20 62+60x70'}
+      - {series: 'quillmesh_backup_expiry_failing{instance="well"}', values: '1 0x90'}
+      - {series: 'quillmesh_backup_expiry_failing{instance="troubled"}', values: '1x90'}
+    alert_rule_test:
+      - {alertname: QuillmeshBackupOld, eval_time: 2m}
+      - alertname: QuillmeshBackupOld
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {instance: troubled, site: b, severity: warning}
+            exp_annotations:
+              summary: This node's latest changes are not in the backup. It may be shipping new bases after a crash or a move. Otherwise its log says why.
+      - {alertname: QuillmeshBackupOldAtTwoSites, eval_time: 15m}
+      - alertname: QuillmeshBackupOldAtTwoSites
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: Two sites' backups are old, so a loss of all sites could lose recent edits. Run quillmesh backups verify, and read the nodes' logs.
+      - alertname: QuillmeshBackupsDoNotExpire
+        eval_time: 70m
+        exp_alerts:
+          - exp_labels: {instance: troubled, severity: warning}
+            exp_annotations:
+              summary: Expired backups, which may hold erased text, cannot be deleted. This node's log says why.

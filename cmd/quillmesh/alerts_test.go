@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"filippo.io/age"
+
 	"quillmesh.dev/quillmesh/internal/identity/auth"
 	"quillmesh.dev/quillmesh/internal/lab"
 	"quillmesh.dev/quillmesh/internal/lab/labtest"
@@ -16,7 +18,10 @@ import (
 // promtool tests the rules against made-up series, so it would not notice that a metric had been renamed.
 func TestAlertsUseMetricsThatANodeHas(test *testing.T) {
 	test.Parallel()
-	cluster := labtest.Start(test, lab.Config{Delays: &lab.Delays{}, Secure: true})
+	key, err := age.GenerateX25519Identity()
+	terminal{T: test}.check(err)
+	shipping := []string{"--backup-to", test.TempDir(), "--backup-key", key.Recipient().String()}
+	cluster := labtest.Start(test, lab.Config{Delays: &lab.Delays{}, Secure: true, Flags: shipping})
 	t, client := terminal{T: test}, http.Client{Transport: &http.Transport{TLSClientConfig: cluster.TLS}}
 	credential := cluster.Credential("prometheus", auth.Reader)
 	get := func(path string) string {

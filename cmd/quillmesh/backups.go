@@ -21,7 +21,7 @@ func init() {
 
 STORE is a folder, or https://ENDPOINT/BUCKET/PREFIX with its keys in $QUILLMESH_BACKUP_ACCESS_KEY and $QUILLMESH_BACKUP_SECRET_KEY.`,
 	}
-	backups.AddCommand(verifyBackupsCommand(), restoreBackupsCommand())
+	backups.AddCommand(verifyBackupsCommand(), restoreBackupsCommand(), documentFromBackupsCommand())
 	root.AddCommand(backups)
 }
 
@@ -122,7 +122,7 @@ cluster lets in only administrators, until one has made those again and has run 
 			if err != nil {
 				return err
 			}
-			plan, err := catalog.Plan(site, at)
+			plan, err := catalog.Plan(site, at, backup.EveryPart())
 			if err == nil {
 				err = node.RestoreShipped(command.Context(), args[1], from, plan)
 			}

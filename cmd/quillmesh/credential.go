@@ -56,7 +56,7 @@ NAME is the author of the holder's edits. "quillmesh revoke" ends a credential e
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&dir, "keys", ".", `the directory that "quillmesh init" made`)
-	flags.StringVar((*string)(&grant.Role), "role", string(auth.Reader), "reader, editor, agent or administrator")
+	flags.StringVar((*string)(&grant.Role), "role", string(auth.Reader), "reader, editor, agent, administrator, or backup, which may only take backups")
 	flags.StringSliceVar(&grant.Docs, "docs", nil, `the documents in scope: names, prefixes that end in "*", or "*" (required)`)
 	flags.StringVar(&grant.RealName, "real-name", "", `shown beside NAME, such as "Åsa Berg"`)
 	flags.StringArrayVar(&grant.Groups, "group", nil, "a group for shares and walls; may be repeated")

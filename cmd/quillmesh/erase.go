@@ -16,7 +16,7 @@ func init() {
 	flags := addClientCommand(&cobra.Command{
 		Use: "erase DOC", Short: "Erase a document, or one named version, at every site and for good", Args: cobra.ExactArgs(1),
 		Long: `Erase a document with its named versions, history, suggestions and comments. Its name cannot be used again.
-The ledger keeps its rows. Backups that were made before still hold the text.`,
+The ledger keeps its rows. Backups that were taken by hand before still hold the text.`,
 	}, usualTimeout, func(ctx context.Context, c *client.Client, args []string) (err error) {
 		switch {
 		case !yes:

@@ -26,7 +26,7 @@ All that was done since the backup is undone, so first do these again:
   raise the walls that were raised
   change the matters that were changed, and refile what was refiled
   place the legal holds that were placed
-  erase the documents and named versions that were erased
+  erase the documents and named versions that were erased, unless "backups restore" has
 
 A copy of the audit log that was kept apart lists them. Then confirm it with "quillmesh reopen --yes".`,
 	}, usualTimeout, func(ctx context.Context, c *client.Client, _ []string) error {

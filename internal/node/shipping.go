@@ -23,6 +23,7 @@ func (n *Node) startShipping() {
 	}
 	n.shipper = backup.Start(*n.config.Backup, backup.Source{
 		Tap: n.disk.tap, Site: n.Site(), Node: n.Name(), Format: n.Format, Hosted: n.hostedParts, Full: n.fullParts(),
+		Pool:       backup.Pool{Limit: n.config.Cluster.PoolLimit, Period: n.config.Cluster.PoolPeriod},
 		Cluster:    func() uint64 { return n.directory.Layout().Table.ClusterID },
 		CannotRead: func() { signal(n.patrolNow) },
 	})
@@ -53,7 +54,7 @@ func (c collector) collectShipping(m meter) {
 	if c.shipper == nil {
 		return
 	}
-	m.gauge("backup_age_seconds", "How far the store of backups is behind this node, in the shard where that is most.", c.shipper.Age().Seconds())
+	m.gauge("backup_age_seconds", "How far the store of backups is behind this node, in the shard where that is most.", c.shipper.Age().Seconds(), "site", c.Site())
 	m.gauge("backup_expiry_failing", "Whether expired backups could not be deleted.", one(c.shipper.ExpiryFailing()))
 	m.counter("backup_shipped_bytes_total", "Bytes that the store of backups has taken.", c.shipper.ShippedBytes())
 }
@@ -71,7 +72,7 @@ func RestoreShipped(ctx context.Context, dir string, from backup.Reader, plan *b
 // unclaim takes the node's name off a disk, so that any node of its site may start on it.
 func unclaim(restored kv.Disk) error {
 	record, err := restored.Get(keyIdentity)
-	if err != nil {
+	if record == nil { // Only shards were restored.
 		return err
 	}
 	var identity map[string]string

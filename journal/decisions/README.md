@@ -101,6 +101,7 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 - [Unequal flags](unequal-flags.md): why the retention of history is one setting, and why the least `--memory` sets every site's limits.
 - [Closed after a restore](closed-after-a-restore.md): why only administrators get in until one confirms, and why that is a record in the list of revocations.
 - [Backups](backups.md): converting the disks of 0.1 one node at a time, and the tokens that a restore of node groups counted twice.
+- [Continuous backups](continuous-backups.md): one stream of commits for each node, with bases among them that need no frozen view.
 - [IDs and ledgers expire](expiry.md): each site thins its own archive, and forgets an ID only when no site could apply its retry.
 - [The log stays in Pebble](disk-log.md): a segment log was built, was a little faster, and was removed.
 - [The WAL goes past the page cache](direct-wal.md): whole blocks into filled files, and a simulated disk that tears them.

@@ -91,7 +91,7 @@ func (f firm) command(args ...string) {
 	}
 }
 
-var ageLine = regexp.MustCompile(`\nquillmesh_backup_age_seconds (\S+)`)
+var ageLine = regexp.MustCompile(`\nquillmesh_backup_age_seconds\S* (\S+)`)
 
 func (f firm) age(n *lab.Node) time.Duration {
 	found := ageLine.FindStringSubmatch(f.Once(n, "", "GET /metrics", "").Body)

@@ -42,7 +42,7 @@ var (
 		{title: "`*`, shared, group walled", docs: everything, share: auth.Editor, wall: []string{"x", "con*"}, byGroup: true},
 		{title: "`*`, walled from another", docs: everything, wall: elsewhere, allows: "read change share administer matter"},
 	}
-	roleLetters = map[auth.Role]string{auth.Reader: "r", auth.Editor: "e", auth.Agent: "a", auth.Administrator: "m"}
+	roleLetters = map[auth.Role]string{auth.Reader: "r", auth.Editor: "e", auth.Agent: "a", auth.Administrator: "m", auth.Backup: "b"}
 )
 
 func (r *secureRig) standIn(name string, role auth.Role, s standing) (header string) {
@@ -75,7 +75,7 @@ func kindOf(pattern, may string) string {
 		return "read"
 	case aboutDoc:
 		return "change"
-	case may == "m":
+	case may == "m", may == "mb":
 		return "every"
 	}
 	return ""
@@ -112,7 +112,7 @@ func TestEveryRouteAgainstEveryRoleScopeAndWall(t *testing.T) {
 		table += fmt.Sprintf("| `%s` | %s |", route.pattern, route.audit)
 		for i, s := range standings {
 			table += " "
-			for _, role := range auth.Roles {
+			for _, role := range auth.AllRoles {
 				name := fmt.Sprint(roleLetters[role], i)
 				if r.isLetIn(e, role, s, name, headers[name]) {
 					table += strings.ToUpper(roleLetters[role])
@@ -161,7 +161,7 @@ func (r *secureRig) isLetIn(e endpoint, role auth.Role, s standing, name, header
 const permissionsPreface = `# Who may do what
 
 ` + "`make permissions`" + ` writes this table. A test sends every route of the router a request from every role in every standing, and compares the answers with what they should be.
-A cell lists the roles that were let in: **R**eader, **E**ditor, **A**gent and ad**M**inistrator. The columns say how the caller stands towards the document in the path.
+A cell lists the roles that were let in: **R**eader, **E**ditor, **A**gent, ad**M**inistrator and **B**ackup. The columns say how the caller stands towards the document in the path.
 A route with no document in its path, such as a list, a batch or MCP, keeps to the documents that the caller may see.
 
 | route | in the audit log |`

@@ -47,6 +47,7 @@ var (
 	toRestore    = right{Need: access.Need{Roles: administrators}}
 	toErase      = right{Need: access.Need{Roles: administrators, Administers: true}}
 	toAdminister = right{Need: access.Need{Roles: administrators, EveryDoc: true, Administers: true}}
+	toBackUp     = right{Need: access.Need{Roles: []auth.Role{auth.Administrator, auth.Backup}, EveryDoc: true, Administers: true}}
 	toShutOut    = right{Need: toAdminister.Need, shutsOut: true}
 	toRepair     = right{Need: toAdminister.Need, early: true, risky: true}
 )

@@ -23,10 +23,15 @@ const (
 	Editor        Role = "editor"
 	Agent         Role = "agent"
 	Administrator Role = "administrator"
+	// Backup may take backups, and nothing else.
+	Backup Role = "backup"
 )
 
-// Roles lists every role.
-var Roles = []Role{Reader, Editor, Agent, Administrator}
+// Roles lists those that may read documents, and AllRoles every one.
+var (
+	Roles    = []Role{Reader, Editor, Agent, Administrator}
+	AllRoles = append(slices.Clip(Roles), Backup)
+)
 
 // The bounds of a credential that names none. Each node counts for itself.
 const (
@@ -86,8 +91,8 @@ func (g Grant) check() error {
 		return err
 	}
 	switch {
-	case !slices.Contains(Roles, g.Role):
-		return fmt.Errorf("the role %q must be one of %v", g.Role, Roles)
+	case !slices.Contains(AllRoles, g.Role):
+		return fmt.Errorf("the role %q must be one of %v", g.Role, AllRoles)
 	case g.Role == Agent && g.RealName != "":
 		return errors.New("only people have real names: an agent writes and spends under its name")
 	case len(g.RealName) > MaxRealName || strings.ContainsFunc(g.RealName, func(r rune) bool { return !FitsRealName(r) }):

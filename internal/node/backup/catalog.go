@@ -170,14 +170,20 @@ func (c *Catalog) Sites() (sites []string) {
 	return slices.Compact(sites)
 }
 
+// Pool is the same in all of a cluster's runs.
+func (c *Catalog) Pool() Pool { return c.runs[0].Pool }
+
 // reach is the instant, no later than the given one, to which the cluster can be restored. Two sites have every part as it was then or later,
 // and so one of them has each edit that had been acknowledged.
-func (c *Catalog) reach(at int64) (int64, error) {
+func (c *Catalog) reach(at int64, parts Parts) (int64, error) {
 	if at < c.horizon {
 		return 0, fmt.Errorf("that time has expired: the earliest that is kept is %s", show(c.horizon))
 	}
 	reach, sites := at, c.Sites()
 	for p := range partCount {
+		if !parts[p] {
+			continue
+		}
 		times := map[string]int64{}
 		for _, site := range sites {
 			if s, found := c.choose(site, p, at); found {

@@ -75,7 +75,7 @@ func newRun(source Source) run {
 	now := source.Tap.now()
 	return run{
 		name:  fmt.Sprintf("%s%s-%016x", runPrefix, now.UTC().Format("20060102T150405"), rand.Uint64()),
-		index: index{Cluster: source.Cluster(), Site: source.Site, Node: source.Node, End: end{position: position{At: now.UnixMilli()}}},
+		index: index{Cluster: source.Cluster(), Site: source.Site, Node: source.Node, Pool: source.Pool, End: end{position: position{At: now.UnixMilli()}}},
 	}
 }
 

@@ -37,12 +37,19 @@ type index struct {
 	Cluster   uint64    `json:"cluster"`
 	Site      string    `json:"site"`
 	Node      string    `json:"node"`
+	Pool      Pool      `json:"pool"`
 	Stretches []stretch `json:"stretches"`
 	Building  uint64    `json:"building"` // the first segment of the oldest unfinished base, or 0
 	Erasures  []uint64  `json:"erasures"` // the segments that name erased documents
 	// Tainted is the last segment up to which pieces may hold erased words: it had an erasure, or the run stopped hearing of some part's.
 	Tainted uint64 `json:"tainted"`
 	End     end    `json:"end"`
+}
+
+// Pool is how the cluster was founded, which a node must be told in order to run any of its shards.
+type Pool struct {
+	Limit  int64         `json:"limit"`
+	Period time.Duration `json:"period"`
 }
 
 // end is written after each segment. Without it, a run that had lost its last pieces would look like one that had crashed sooner.

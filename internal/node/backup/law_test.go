@@ -92,7 +92,7 @@ func playAndRestore(t *testing.T, r *rand.Rand) {
 		case n < 193:
 			s.full[parts[r.IntN(len(parts))]] = false
 		case n < 199:
-			s.full = everyPart()
+			s.full = EveryPart()
 		default:
 			s.open()
 		}
@@ -108,7 +108,7 @@ func playAndRestore(t *testing.T, r *rand.Rand) {
 	if exact == 0 {
 		t.Error("no part was ever restored to the very time that was chosen")
 	}
-	s.full = everyPart()
+	s.full = EveryPart()
 	w.shipAll()
 	last := s.ship(0).at
 	if check(timeOf(last)) != len(parts) {

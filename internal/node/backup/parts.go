@@ -35,6 +35,14 @@ const (
 // Parts is a set.
 type Parts [partCount]bool
 
+// EveryPart is the whole of a disk.
+func EveryPart() (all Parts) {
+	for p := range all {
+		all[p] = true
+	}
+	return all
+}
+
 func (p Part) String() string {
 	if p == Own {
 		return "the policy and the audit log"

@@ -39,15 +39,18 @@ func millis(at time.Time) int64 {
 	return at.UnixMilli()
 }
 
-// Plan takes the zero time for the latest. It fails unless the whole cluster can be restored to that time, with this site.
-func (c *Catalog) Plan(site string, at time.Time) (*Plan, error) {
+// Plan takes the zero time for the latest. It fails unless two sites have each of the parts by then.
+func (c *Catalog) Plan(site string, at time.Time, parts Parts) (*Plan, error) {
 	plan := &Plan{catalog: c, at: millis(at)}
-	reach, err := c.reach(plan.at)
+	reach, err := c.reach(plan.at, parts)
 	if err != nil {
 		return nil, err
 	}
 	plan.Reach = timeOf(reach)
 	for p := range partCount {
+		if !parts[p] {
+			continue
+		}
 		if s, found := c.choose(site, p, plan.at); found {
 			plan.chosen = append(plan.chosen, s)
 		} else if plan.Lacks++; p == Own {
@@ -55,11 +58,6 @@ func (c *Catalog) Plan(site string, at time.Time) (*Plan, error) {
 		}
 	}
 	return plan, nil
-}
-
-// Only leaves out the other parts.
-func (plan *Plan) Only(parts Parts) {
-	plan.chosen = slices.DeleteFunc(plan.chosen, func(s located) bool { return !parts[s.Part] })
 }
 
 // Restore writes the site's parts as they were, without the documents that have been erased since.

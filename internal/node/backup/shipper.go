@@ -30,6 +30,7 @@ type Config struct {
 type Source struct {
 	Tap        *Tap
 	Site, Node string
+	Pool       Pool
 	Cluster    func() uint64 // its ID, which is 0 until it is founded
 	Format     func() wire.Format
 	Hosted     func() Parts // what the node should ship

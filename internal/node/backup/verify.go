@@ -37,7 +37,7 @@ func (c *Catalog) Summarize() (summary Summary, err error) {
 		}
 		summary.Sites = append(summary.Sites, s)
 	}
-	latest, err := c.reach(math.MaxInt64)
+	latest, err := c.reach(math.MaxInt64, EveryPart())
 	if err != nil {
 		return summary, err
 	}
@@ -49,7 +49,7 @@ func (c *Catalog) Summarize() (summary Summary, err error) {
 	}
 	slices.Sort(times)
 	first, _ := slices.BinarySearchFunc(times, 0, func(at int64, _ int) int {
-		if _, err := c.reach(at); err != nil {
+		if _, err := c.reach(at, EveryPart()); err != nil {
 			return -1
 		}
 		return 1

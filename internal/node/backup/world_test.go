@@ -109,19 +109,12 @@ func newWorld(t *testing.T, keep time.Duration, limit int) *world {
 	w.config, w.reader = Config{w.store, []age.Recipient{key.Recipient()}, keep}, Reader{w.store, []age.Identity{key}}
 	w.now.Store(1_800_000_000_000)
 	for _, name := range []string{"a", "b", "c"} {
-		s := &site{world: w, name: name, dir: t.TempDir(), limit: limit, full: everyPart()}
+		s := &site{world: w, name: name, dir: t.TempDir(), limit: limit, full: EveryPart()}
 		s.open()
 		t.Cleanup(func() { s.disk.Close() })
 		w.sites = append(w.sites, s)
 	}
 	return w
-}
-
-func everyPart() (all Parts) {
-	for p := range all {
-		all[p] = true
-	}
-	return all
 }
 
 func (w *world) pass(d time.Duration) { w.now.Add(d.Milliseconds()) }
@@ -137,7 +130,7 @@ func (s *site) open() {
 	tap := NewTap(s.disk, s.limit)
 	tap.now = func() time.Time { return timeOf(s.now.Load()) }
 	s.cutter, s.source = nil, Source{
-		Tap: tap, Site: s.name, Node: s.name, Hosted: everyPart, Full: func() Parts { return s.full },
+		Tap: tap, Site: s.name, Node: s.name, Hosted: EveryPart, Full: func() Parts { return s.full },
 		Cluster: func() uint64 { return testCluster }, Format: func() wire.Format { return wire.NewestFormat },
 	}
 }
@@ -203,7 +196,7 @@ func (w *world) restore(site string, at time.Time) (*Plan, kv.Disk, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	plan, err := c.Plan(site, at)
+	plan, err := c.Plan(site, at, EveryPart())
 	if err != nil {
 		return nil, nil, err
 	}
