@@ -13,7 +13,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/lab"
 )
 
-// This is also the twin of the test of ten seconds: it judges what is restored, and no time limit.
+// This judges what is restored, and no time limit.
 func TestAClusterIsRestoredToAChosenTimeWithoutWhatWasErasedLater(t *testing.T) {
 	const secret, draft = "Zanzibar quokka privileged", "Xylophone narwhal draft"
 	f := startFirm(t, t.TempDir(), lab.Config{})

@@ -161,6 +161,14 @@ func (c *Catalog) choose(site string, p Part, at int64) (best located, found boo
 	return best, found
 }
 
+// run returns nil if there is none of that name.
+func (c *Catalog) run(name string) *run {
+	if i := slices.IndexFunc(c.runs, func(r *run) bool { return r.name == name }); i >= 0 {
+		return c.runs[i]
+	}
+	return nil
+}
+
 // Sites lists those that have shipped anything, in order.
 func (c *Catalog) Sites() (sites []string) {
 	for _, r := range c.runs {

@@ -90,7 +90,6 @@ func (c *cutter) cut(rows int) (*segment, error) {
 	h := header{Site: c.Site, At: now.At, Format: c.source.Format(), Previous: c.End.Hash}
 
 	erased := c.inspect(&got, now)
-	var shipped Parts
 	for p := range partCount {
 		t := &c.parts[p]
 		if isFull[p] = isFull[p] && before[p]; isFull[p] {
@@ -99,7 +98,7 @@ func (c *cutter) cut(rows int) (*segment, error) {
 		if got.holes[p] || now.At-t.fullAt > c.keep.Milliseconds()/8 {
 			c.drop(p, now)
 		}
-		shipped[p] = t.followed()
+		h.Shipped[p] = t.followed()
 	}
 	c.considerRenewing(now)
 	if err := c.addRows(s, &h, view, now, isFull, rows, erased); err != nil {
@@ -113,7 +112,7 @@ func (c *cutter) cut(rows int) (*segment, error) {
 	if err := c.addErased(s, &h, now, erased); err != nil {
 		return nil, err
 	}
-	return s, c.finish(s, h, now, got.commits, shipped)
+	return s, c.finish(s, h, now, got.commits)
 }
 
 // inspect finds the erasures among some commits, and takes a shard that was emptied for a hole.
@@ -257,8 +256,8 @@ func (c *cutter) addErased(s *segment, h *header, now position, erased map[strin
 	return err
 }
 
-// finish adds the commits of some parts, and the records.
-func (c *cutter) finish(s *segment, h header, now position, commits []commit, shipped Parts) error {
+// finish adds the commits, and the records.
+func (c *cutter) finish(s *segment, h header, now position, commits []commit) error {
 	piece, err := c.packer.pack(segmentName(c.name, now.Segment), func(write func([]byte)) {
 		var frame, ops wire.Writer
 		encoded, _ := json.Marshal(h)
@@ -267,7 +266,7 @@ func (c *cutter) finish(s *segment, h header, now position, commits []commit, sh
 		for _, commit := range commits {
 			frame, ops = frame[:0], ops[:0]
 			_ = eachOp(commit.ops, func(p Part, op kv.Op) {
-				if shipped[p] {
+				if h.Shipped[p] {
 					addOp(&ops, op)
 				}
 			})

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -26,9 +25,9 @@ func tend(ctx context.Context, config Config, own run, now time.Time) (floor uin
 	if err != nil {
 		return 0, err
 	}
-	if i := slices.IndexFunc(c.runs, func(r *run) bool { return r.name == own.name }); i >= 0 {
-		floor = c.floor(c.runs[i])
-		if err := checkBases(ctx, config.Store, c.runs[i]); err != nil {
+	if r := c.run(own.name); r != nil {
+		floor = c.floor(r)
+		if err := checkBases(ctx, config.Store, r); err != nil {
 			return 0, err
 		}
 	}

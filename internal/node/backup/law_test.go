@@ -169,6 +169,8 @@ func TestErasedWordsAreNeverRestoredAndLeaveTheStoreInTime(t *testing.T) {
 			if text, _ := disk.Get(key); text != nil || contentOf(t, disk, Part(shard)) != "held=kept " || !w.holds(words) {
 				t.Fatalf("a restore to before the erasure has %q and %q", text, contentOf(t, disk, Part(shard)))
 			}
+			early, err := Load(t.Context(), w.store, 0)
+			must(t, err)
 			w.live(keep*45/100, running) // in all, the time that they are kept, a quarter, and two steps
 			if w.holds(words) {
 				t.Error("the words are still in the store")
@@ -180,6 +182,8 @@ func TestErasedWordsAreNeverRestoredAndLeaveTheStoreInTime(t *testing.T) {
 			if must(t, err); contentOf(t, disk, Part(shard)) != "held=kept " {
 				t.Error("the earliest time that must be kept has lost a document")
 			}
+			_, err = w.reader.Verify(t.Context(), early) // as one that began before the pieces expired
+			must(t, err)
 			must(t, w.verify())
 		})
 	}

@@ -52,6 +52,7 @@ type header struct {
 	Previous []byte
 	Rows     []rowsNote
 	Erased   []byte // that piece's hash, if there is one
+	Shipped  Parts  // have all their commits here
 	Whole    Parts  // can be restored to this instant
 }
 
@@ -100,7 +101,7 @@ func (p *packer) pack(name string, fill func(write func([]byte))) (object, error
 	write(start)
 	fill(write)
 	err = errors.Join(err, p.zstd.Close(), plain.Close())
-	return object{name, out.Bytes()}, err
+	return object{name, bytes.Clone(out.Bytes())}, err // without the buffer's spare room, since it may wait for long
 }
 
 var unpacker = sync.OnceValues(func() (*zstd.Decoder, error) {

@@ -92,7 +92,8 @@ func (s *readSegment) bearsOut(claim located) error {
 		begins = begins || note.Part == claim.Part && note.First
 	}
 	within := claim.From.Segment <= s.number && s.number <= claim.To.Segment
-	if !begins || within && !s.Whole[claim.Part] || s.number == claim.From.Segment && s.At != claim.From.At {
+	hole := claim.Base.Segment < s.number && s.number <= claim.To.Segment && !s.Shipped[claim.Part]
+	if !begins || hole || within && !s.Whole[claim.Part] || s.number == claim.From.Segment && s.At != claim.From.At {
 		return damaged(indexName(claim.run.name), "what it says of %v is not so in segment %d", claim.Part, s.number)
 	}
 	return nil
@@ -109,7 +110,7 @@ func (r Reader) erased(ctx context.Context, c *Catalog) (map[string]bool, error)
 			}
 			content, _, err := r.piece(ctx, erasedName(run.name, n), nil)
 			if err != nil {
-				return nil, err
+				return nil, fmt.Errorf("%w. It names erased documents. To go on without that run, move the folder %s out of the store", err, run.name)
 			}
 			var names []string
 			if err := json.Unmarshal(content, &names); err != nil {

@@ -84,9 +84,7 @@ func (r Reader) Restore(ctx context.Context, plan *Plan, to Disk) error {
 			}
 		}
 	}
-	var batch kv.Batch
-	batch.Delete(keyStop)
-	return to.Commit(batch)
+	return nil
 }
 
 // replay makes the commits of some stretches of one run, up to a time.

@@ -85,7 +85,7 @@ func start(config Config, source Source, every time.Duration) *Shipper {
 		}
 		for ; ; last = (stop{}) {
 			err := s.shipRun(ctx, last)
-			if err == nil || ctx.Err() != nil {
+			if err == nil || ctx.Err() != nil || errors.Is(err, context.Canceled) {
 				return
 			}
 			slog.Error("the backup begins again, with new bases", "because", err)
@@ -242,6 +242,9 @@ type pipe struct {
 
 // shipRun returns nil after a clean stop.
 func (s *Shipper) shipRun(parent context.Context, last stop) error {
+	if err := s.awaitOriginal(parent); err != nil {
+		return err
+	}
 	r, err := s.openRun(parent, last)
 	if err != nil {
 		return err

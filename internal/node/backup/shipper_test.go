@@ -6,8 +6,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"quillmesh.dev/quillmesh/internal/kv"
 )
 
 const quickly = 20 * time.Millisecond
@@ -135,4 +138,45 @@ func TestAStoreThatWasEmptiedIsFilledAgain(t *testing.T) {
 		_, disk, err := w.restore(s.name, time.Time{})
 		return err == nil && contentOf(t, disk, 2) == "key=value "
 	})
+}
+
+func TestARestoredCopyShipsNothingWhileItsOriginalDoes(t *testing.T) {
+	w := newWorld(t, time.Hour, 1<<20)
+	original, drill := w.sites[0], w.sites[1]
+	drill.source.Site, drill.source.Node = original.name, original.name
+	var batch kv.Batch
+	MarkRestored(&batch)
+	must(t, drill.disk.Commit(batch))
+	original.ship(0)
+	var looks atomic.Int32
+	config := w.config
+	config.Store = beforeList{w.store, func() {
+		if looks.Add(1) <= 3 {
+			if w.runs() != 1 {
+				t.Error("the copy ships beside its original")
+			}
+			original.ship(0)
+		}
+	}}
+	shipper := start(config, drill.source, time.Millisecond)
+	defer shipper.Stop()
+	if drill.pass(time.Second); shipper.Age() == 0 {
+		t.Error("the copy says that it has a backup")
+	}
+	w.eventually("the copy ships in its place", func() bool { return w.runs() == 2 })
+	if looks.Load() < 4 {
+		t.Errorf("it began after %d looks, at the first three of which the original had shipped", looks.Load())
+	}
+}
+
+type beforeList struct {
+	*memory
+	do func()
+}
+
+func (b beforeList) List(ctx context.Context, folder string) ([]string, error) {
+	if folder == "" {
+		b.do()
+	}
+	return b.memory.List(ctx, folder)
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/kv"
+	"quillmesh.dev/quillmesh/internal/node/backup/objects"
 )
 
 // Summary says to which times a cluster can be restored.
@@ -61,11 +62,26 @@ func (c *Catalog) Summarize() (summary Summary, err error) {
 // Verify reads and checks every piece that a restore of any site to any time could need. It reports the first fault of each run.
 func (r Reader) Verify(ctx context.Context, c *Catalog) (pieces int, err error) {
 	for _, run := range c.runs {
-		count, fault := r.verifyRun(ctx, c, run)
+		count, fault := r.verifyAsItExpires(ctx, c, run)
 		pieces, err = pieces+count, errors.Join(err, fault)
 	}
-	if err == nil {
-		_, err = r.erased(ctx, c)
+	return pieces, err
+}
+
+// verifyAsItExpires begins again if the nodes have deleted some of the run meanwhile, as they should.
+func (r Reader) verifyAsItExpires(ctx context.Context, c *Catalog, of *run) (pieces int, err error) {
+	if pieces, err = r.verifyRun(ctx, c, of); !errors.Is(err, objects.ErrMissing) {
+		return pieces, err
+	}
+	later, loadErr := Load(ctx, r.Store, of.Cluster)
+	if loadErr != nil {
+		return pieces, err
+	}
+	switch now := later.run(of.name); {
+	case now == nil && later.horizon > of.End.At:
+		return 0, nil
+	case now != nil && later.floor(now) != c.floor(of):
+		return r.verifyAsItExpires(ctx, later, now)
 	}
 	return pieces, err
 }
@@ -106,11 +122,10 @@ func (r Reader) verifySegment(ctx context.Context, of *run, s *readSegment, clai
 			return damaged(segmentName(of.name, s.number), "%w", err)
 		}
 	}
-	if s.Erased == nil {
+	if _, listed := slices.BinarySearch(of.Erasures, s.number); listed != (s.Erased != nil) {
+		return damaged(indexName(of.name), "it is wrong about the erasures of segment %d", s.number)
+	} else if !listed {
 		return nil
-	}
-	if _, listed := slices.BinarySearch(of.Erasures, s.number); !listed {
-		return damaged(indexName(of.name), "it leaves out the erasures of segment %d", s.number)
 	}
 	_, _, err := r.piece(ctx, erasedName(of.name, s.number), s.Erased)
 	return err

@@ -1,0 +1,84 @@
+# Continuous backups: one stream of commits for each node, with bases among them
+
+Status: built in 0.4. The copies that are [taken by hand](backups.md) stay.
+
+## The problem
+
+A backup was a whole copy, taken by hand with an administrator's rights. It ran at 66 MB/s, so ten million contracts would take two hours, and all since the last one would be lost.
+It held one frozen view of the store throughout, which keeps erased text on the disk, so an erasure broke it off after 210 s.
+A prototype had shown that any first part of a store's commits is an old copy of its disk, which the protocol already takes. It had no bound on its memory, no encryption, and did not notice its hole after a crash.
+
+## What is shipped
+
+Only the chosen options were built. The others lost by reasoning.
+
+| | |
+| --- | --- |
+| each shard's log entries, from one site | A third of the bytes. But a base would be a checkpoint with its chunks, the policy and the audit log would each need their own, and every new table would need code here. A restore would have to decide which entries count |
+| Pebble's tables and write-ahead logs | Compactions rewrite cold data, so the work would go by the documents. The files hold deleted values |
+| **the batches of `Store.Commit`, from all three sites** | Chosen. It knows a key only by its shard's prefix, so a new table is backed up with no change. The restore is the one that the model and the simulator already check. One site's hole is covered by the other two |
+
+| | |
+| --- | --- |
+| a stream for each shard, as was planned | 192 objects every 2 s, or eight million requests a day |
+| **a stream for each node, and a base for each shard** | Chosen. Six requests every 2 s. A shard that moves ends in one node's stream and begins in another's. The price: all shards share the pieces, so all are renewed before any expires |
+
+## A base needs no frozen view
+
+A segment is the commits since the last cut, and then up to 8 MB of rows as they are at this cut: "delete this range, and set these keys".
+A replay that starts at a base's first rows makes nonsense of the ranges that have not come yet, and each range's rows then wipe that out. After the last, the shard is exact.
+So a view is open for some milliseconds, an erasure breaks nothing off, and the replay has no second case. The view is taken under the lock that orders commits, since an `Append` must not be made twice.
+
+A segment waits until its last commit is synced. Otherwise the store could have an entry that a crash then undid, and a resumed replica could log another in its place.
+
+## Holes
+
+A process never trusts an earlier one's stream. It begins a **run** of its own, with new bases, so a hole after a crash cannot be missed.
+The exception is a clean stop, whose last commit says which segment had everything. That counts only if it is still the disk's last commit, and the store's run still ends there. So an upgrade ships no base, and an old copy of the disk cannot go on with the run.
+
+Within a run, a batch that does not fit in memory makes a hole in the shards that it touches, and in no other. So does the deletion of a whole shard, which is how a move, a refill and damage all show.
+A shard that has installed a snapshot and lacks texts has no hole. Its commits go on, and only the times at which it was not a full copy cannot be restored.
+
+| | |
+| --- | --- |
+| spool the stream in the store, in the same batch | No hole after a crash, and a long outage costs no base. But each edit is written twice, the spool competes for the disk, and erasures must reach it |
+| fold commits into new bases, away from the cluster | It needs the secret key on a machine that always runs |
+| cut bases at hashes of their content, and ship only new pieces | A crash would cost a read of the disk and few bytes. But pieces would need counts of their users, and an erasure a search for those that hold it. **This is the next step,** if crashes of large nodes prove dear |
+
+## Telling damage from an end
+
+age notices a change or a cut. Each piece has its own name inside, and each segment the hashes of its pieces and of the segment before.
+The loss of the last pieces would look like an earlier crash, so a small record of the end is written after each segment. That doubles the requests.
+The index and the end are plain, since nodes must tell what has expired and have no secret key. A replay checks what they claim against the encrypted headers.
+
+## Erasures and expiry
+
+Tombstones are picked out of the commits, and get pieces of their own. So a restore to last week reads the names that were erased since, and not the week.
+Every base names its tombstones again, which covers an erasure in a hole, and lets the old lists expire. The restore applies them with `EraseStopped`, and scrubs before it ends.
+
+Renewing every week would ship ten million unchanged documents every week. So a run renews when its commits outweigh its bases twice, or when it is **tainted** and a quarter of the retention has passed.
+The first plan tainted a run only at an erasure. But a shard that has moved away leaves its words in this run, and its later erasures go to another. So to stop following a shard taints too.
+A copy that lingers without being full is dropped after an eighth of the retention. Hence the bound of 1 + 1/4 + 1/8.
+
+A site that is lost for good never renews. Its last copy expires once the other two have passed it, since a restore allows one blank site. The first form of that rule asked whether they covered the horizon, which can stop being true after the pieces are deleted. It now asks only what can never be undone.
+The horizon is counted back from a time that two sites have shipped. So one wrong clock deletes nothing, and nothing expires while backups fail.
+
+A key for each document, destroyed at its erasure, would reach the old pieces at once. But the stream would have to know which bytes are whose, and the keys would need a backup of their own.
+
+## One document
+
+Only three replicas can tell which entries of three copies count. So the command restores one shard for each site, and runs a private cluster on them, in which the other 63 are founded empty. It then reads the document as any client does.
+It writes files, and does not put history back into the running cluster, whose history is made only of its own logs' entries.
+
+## Figures
+
+FIGURES
+
+## What is left
+
+- One erasure renews every base of every node that has the shard. A firm that erases weekly ships a whole copy every 7.5 days.
+- After a crash a node ships all its shards again. While two sites do so, recent edits are in the backup at one site only.
+- One document needs all the commits of its node since the base, though only its own shard's rows.
+- Pieces are not signed, so whoever has the public key and can write to the store can forge a run.
+- An erasure that an override undid is still applied by a later restore, even if the document has since been put on hold.
+- Later revocations, walls and holds are in the store, but a restore to an earlier time does not replay them. The cluster closes, as before.
