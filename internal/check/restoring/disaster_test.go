@@ -3,6 +3,7 @@
 package restoring
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -40,4 +41,48 @@ func TestThreeDestroyedSitesAreRestoredFromTheBucketAlone(t *testing.T) {
 	firstMissing := f.judge(edits, lostAt.Add(-10*time.Second), lostAt.Add(time.Minute))
 	t.Logf("the last %v are missing", max(lostAt.Sub(firstMissing), 0))
 	f.write("afterwards", "The cluster takes edits.")
+}
+
+// The sites' copies may be of very different times, and from either side of a view change.
+func TestARestoreHasWhatTheCommandSaysWhateverCameBefore(t *testing.T) {
+	for name, before := range map[string]func(f firm, moreEdits func()){
+		"a site was lost earlier": func(f firm, moreEdits func()) {
+			f.Nodes[2].Kill()
+			moreEdits()
+			f.awaitShipped()
+		},
+		"a site was cut off": func(f firm, moreEdits func()) {
+			f.Isolate(f.Nodes[2:], lab.Reset)
+			moreEdits()
+			f.awaitShipped()
+		},
+		"two sites could not ship after a reboot": func(f firm, moreEdits func()) {
+			must(f, f.Nodes[1:].PowerOff())
+			for _, n := range f.Nodes[1:] {
+				defer func(flags []string) { n.Flags = flags }(n.Flags)
+				n.Flags = n.Flags[4:] // without the store and its key
+			}
+			f.start()
+			moreEdits()
+			since := time.Now()
+			f.Eventually("the first site to ship", func() bool { passed := time.Since(since); return f.age(f.Nodes[0]) < passed })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := startFirm(t, t.TempDir(), lab.Config{})
+			acked, stop := f.load(12)
+			f.awaitShipped()
+			before(f, func() { f.awaitMore(acked, 100) })
+			lostAt := f.destroyAndRestore()
+			edits := stop()
+			out, err := f.backups("verify")
+			must(t, err)
+			said, err := time.Parse(time.RFC3339, strings.TrimSuffix(out[strings.LastIndex(out, " ")+1:], ".\n"))
+			must(t, err)
+			f.Heal()
+			f.start()
+			t.Logf("it said %v before the loss, and %v are missing", lostAt.Sub(said), lostAt.Sub(f.judge(edits, said, lostAt.Add(time.Minute))))
+		})
+	}
 }
