@@ -57,10 +57,11 @@ const (
 type Error struct {
 	Code   Code
 	Detail string
+	Cap    string // The ID of the cap that refused it, if one did.
 }
 
 func New(code Code, format string, args ...any) *Error {
-	return &Error{code, fmt.Sprintf(format, args...)}
+	return &Error{Code: code, Detail: fmt.Sprintf(format, args...)}
 }
 
 func (e *Error) Error() string { return string(e.Code) + ": " + e.Detail }

@@ -39,6 +39,10 @@ const (
 	ChargeDetails
 	// Matters are the settings in the policy list, and the shares that let someone suggest.
 	Matters
+	// Caps are those of agents and matters: their settings, and what ops and books keep for them.
+	Caps
+	// Prices are the settings that give a model call its cost, and the bills that add those up.
+	Prices
 	// ClosedDaysApart is a checkpoint whose closed days of the pool's draws are in rows of their own.
 	ClosedDaysApart
 	// PlacesByLoad is the plan by which a busy site evens out its nodes' work. It stores nothing, but neighbours must plan alike.
@@ -59,6 +63,8 @@ var features = map[Feature]struct {
 
 	ChargeDetails:   {"saying whom a model call is for, or spend by matter or by person", 13},
 	Matters:         {"a matter, a refiling or a share that lets someone suggest", 13},
+	Caps:            {"a cap for an agent or a matter", 13},
+	Prices:          {"a price, or a month's bill", 13},
 	ClosedDaysApart: {"a checkpoint that writes each closed day once", 13},
 	PlacesByLoad:    {"placing shards by their load", 13},
 }

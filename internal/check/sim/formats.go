@@ -82,6 +82,9 @@ func (p *process) readStamp() {
 	if p.w.setup.Follows {
 		p.shared.Format.TurnOn(wire.Events.Format())
 	}
+	if p.w.setup.Caps {
+		p.shared.Format.TurnOn(wire.Caps.Format())
+	}
 	if stamp, _ := p.disk.Get(stampKey); stamp != nil {
 		p.shared.Format.TurnOn(wire.Format(stamp[0]))
 	}

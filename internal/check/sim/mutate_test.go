@@ -111,7 +111,7 @@ func failingScenarios(t *testing.T, binary string) (broken, differs []string) {
 
 var seedFailure = regexp.MustCompile(`(seed \d+): at \S+ ([^:\n]{1,40})`)
 
-const seedTests = "TestSeeds|TestListings|TestSealsUnder|TestHalfAlive|TestStarved|TestLargeEdits|TestErasing|TestSettings|TestReviews|TestHistory|TestConflictsAreListed|TestHolds|TestTwoWrongClocks|TestModelCalls|TestOldDisks|TestRestores|" +
+const seedTests = "TestSeeds|TestListings|TestSealsUnder|TestHalfAlive|TestStarved|TestLargeEdits|TestErasing|TestSettings|TestReviews|TestHistory|TestConflictsAreListed|TestHolds|TestTwoWrongClocks|TestModelCalls|TestCaps|TestOldDisks|TestRestores|" +
 	"TestAFollower|TestANodeThatReturns|TestACopyThatMayBeOld|TestAHandoffBrings"
 
 // firstFailingSeed looks less far for a mutant that is already dead.

@@ -58,6 +58,9 @@ func (w *World) transmit(m message) {
 	if w.setup.Upgrades {
 		m.arrive = w.labelled(m)
 	}
+	if w.setup.Caps {
+		m.arrive = w.withCaps(m)
+	}
 	delay := standardDelay[m.from.site.id][m.to.Site] + w.detours[m.from.site.id][m.to.Site] + w.upTo(w.jitter)
 	if w.chance(w.strays) {
 		delay += w.spread(8 * time.Second)

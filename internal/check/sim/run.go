@@ -84,6 +84,9 @@ func (w *World) runPhases(seed uint64) {
 	if w.setup.Follows {
 		phases = append(phases, w.auditFollowers)
 	}
+	if w.setup.Caps {
+		phases = append(phases, func() { w.expectToSpendCap(mesh.Everyone) }, w.heal)
+	}
 	if w.setup.Upgrades {
 		phases = append(phases, w.auditFormats)
 	}
@@ -260,6 +263,9 @@ func (w *World) loseOne() {
 	w.block(others, mesh.SiteSetOf(lost.id), 1)
 	w.run(w.upTo(2 * time.Second))
 	w.expectProgress(others)
+	if w.setup.Caps && w.failure == nil && w.chance(0.5) {
+		w.expectToSpendCap(others)
+	}
 	if w.chance(0.5) {
 		w.expectToSpendAll(w.sites[pick(w, slices.Collect(others.All())...)].process)
 	}

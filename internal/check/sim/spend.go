@@ -50,7 +50,7 @@ type budgetChange struct {
 // spend sets a budget, or makes a model call.
 func (w *World) spend(doc string) {
 	// With many changes, the oracle cannot tell which limit was in force.
-	if changes := len(w.budgets[doc]); w.chance(0.1) && (changes == 0 || changes < 3 && w.chance(0.1)) {
+	if changes := len(w.budgets[doc]); w.chance(0.1) && !w.setup.Caps && (changes == 0 || changes < 3 && w.chance(0.1)) {
 		w.changeBudget(doc)
 	} else {
 		w.callModel(doc)
@@ -187,6 +187,9 @@ func (w *World) auditSpend(p *process) {
 		}
 		w.auditBill(day, charged, w.totals(p, day).Overrun)
 		w.auditBudgets(rows)
+		if w.setup.Caps {
+			w.auditCaps(rows)
+		}
 	}
 }
 

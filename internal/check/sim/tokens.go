@@ -64,7 +64,11 @@ func (w *World) usePool(doc string) {
 }
 
 func (w *World) askPool(doc string, request pool.Request, granted *int) {
-	w.submit(w.anyProcess(), doc, &pendingRequest{request: &replica.PoolRequest{Request: request}, then: func(a replica.Answer) {
+	asked := &replica.PoolRequest{Request: request}
+	if w.setup.Caps && request.Kind == pool.Reserve {
+		asked.Doc = doc // It gives the matter.
+	}
+	w.submit(w.anyProcess(), doc, &pendingRequest{request: asked, then: func(a replica.Answer) {
 		if a.Err == nil {
 			*granted++
 		} else if a.Err.Code == problem.BadRequest {

@@ -44,6 +44,7 @@ type World struct {
 	following
 	settings
 	upgrade
+	capping
 
 	holdsCompute bool // no job that keeps a core busy may begin
 
@@ -65,6 +66,7 @@ type Setup struct {
 	Settings     bool     // clients also race to change settings, with requests that are held back
 	SlowTexts    bool     // during the faults, a job that keeps a core busy can take seconds
 	Calls        bool     // agents call models, and documents have budgets
+	Caps         bool     // agents and matters have caps instead
 	Hostile      bool     // agents misuse the IDs of their calls
 	SharedIDs    bool     // they give those IDs to edits too
 	Authors      bool     // edits have several authors, and every reading's conflicts are checked

@@ -688,8 +688,10 @@ type PoolAsk struct {
 	BudgetDocument uint64                 `protobuf:"fixed64,8,opt,name=budget_document,json=budgetDocument,proto3" json:"budget_document,omitempty"`
 	BudgetAgent    uint64                 `protobuf:"fixed64,9,opt,name=budget_agent,json=budgetAgent,proto3" json:"budget_agent,omitempty"`
 	// hold names a debt.
-	Debt          bool `protobuf:"varint,10,opt,name=debt,proto3" json:"debt,omitempty"`
-	InDoubt       bool `protobuf:"varint,11,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
+	Debt    bool `protobuf:"varint,10,opt,name=debt,proto3" json:"debt,omitempty"`
+	InDoubt bool `protobuf:"varint,11,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
+	// In the codec of pool.capNote.
+	Caps          []byte `protobuf:"bytes,12,opt,name=caps,proto3" json:"caps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -801,6 +803,13 @@ func (x *PoolAsk) GetInDoubt() bool {
 	return false
 }
 
+func (x *PoolAsk) GetCaps() []byte {
+	if x != nil {
+		return x.Caps
+	}
+	return nil
+}
+
 // PoolReport is pool.Report.
 type PoolReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -838,6 +847,7 @@ type PoolReport struct {
 	Balances     []int64  `protobuf:"zigzag64,28,rep,packed,name=balances,proto3" json:"balances,omitempty"`
 	// No change of the limit that is missing from this report can be for an earlier day than this.
 	LimitDay      uint64 `protobuf:"varint,29,opt,name=limit_day,json=limitDay,proto3" json:"limit_day,omitempty"`
+	AwaitsCaps    bool   `protobuf:"varint,30,opt,name=awaits_caps,json=awaitsCaps,proto3" json:"awaits_caps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1073,6 +1083,13 @@ func (x *PoolReport) GetLimitDay() uint64 {
 		return x.LimitDay
 	}
 	return 0
+}
+
+func (x *PoolReport) GetAwaitsCaps() bool {
+	if x != nil {
+		return x.AwaitsCaps
+	}
+	return false
 }
 
 // PolicyMessage has one of its fields, or none that an earlier build knows.
@@ -2092,7 +2109,7 @@ const file_internal_core_pb_node_proto_rawDesc = "" +
 	"\n" +
 	"ExitReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\fR\x04node\x12\x10\n" +
-	"\x03run\x18\x02 \x01(\x06R\x03run\"\x92\x02\n" +
+	"\x03run\x18\x02 \x01(\x06R\x03run\"\xa6\x02\n" +
 	"\aPoolAsk\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\rR\x02to\x12\x10\n" +
@@ -2105,7 +2122,8 @@ const file_internal_core_pb_node_proto_rawDesc = "" +
 	"\fbudget_agent\x18\t \x01(\x06R\vbudgetAgent\x12\x12\n" +
 	"\x04debt\x18\n" +
 	" \x01(\bR\x04debt\x12\x19\n" +
-	"\bin_doubt\x18\v \x01(\bR\ainDoubt\"\xd8\a\n" +
+	"\bin_doubt\x18\v \x01(\bR\ainDoubt\x12\x12\n" +
+	"\x04caps\x18\f \x01(\fR\x04caps\"\xf9\a\n" +
 	"\n" +
 	"PoolReport\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x10\n" +
@@ -2139,7 +2157,9 @@ const file_internal_core_pb_node_proto_rawDesc = "" +
 	"\achecked\x18\x1a \x01(\x06R\achecked\x12#\n" +
 	"\rbalance_dates\x18\x1b \x03(\x04R\fbalanceDates\x12\x1a\n" +
 	"\bbalances\x18\x1c \x03(\x12R\bbalances\x12\x1b\n" +
-	"\tlimit_day\x18\x1d \x01(\x04R\blimitDay\x1a>\n" +
+	"\tlimit_day\x18\x1d \x01(\x04R\blimitDay\x12\x1f\n" +
+	"\vawaits_caps\x18\x1e \x01(\bR\n" +
+	"awaitsCaps\x1a>\n" +
 	"\bCounters\x12\x1a\n" +
 	"\baccounts\x18\x01 \x03(\rR\baccounts\x12\x16\n" +
 	"\x06totals\x18\x02 \x03(\x04R\x06totals\"\xec\n" +

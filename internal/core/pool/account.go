@@ -33,6 +33,13 @@ type Account struct {
 	balances     []balance // In order. Replaced, and never changed.
 	timeline     uint32
 
+	joined      membership
+	granter     granter
+	capNotes    []receivedNote
+	capWait     wait // Of requests, for an allowance.
+	askedToJoin mesh.Moment
+	awaitsCaps  bool // Something has waited for longer than a grant takes. An absent site may be the cause.
+
 	active    bool   // Steer has run in this view, so this is the process that writes.
 	steeredAt uint64 // In microseconds.
 	steeredOn Day
@@ -69,6 +76,7 @@ func (a *Account) Logged(op Op) {
 func (a *Account) applyAhead(op Op) {
 	a.ahead.apply(a.self.Site, op)
 	a.ahead.keepBack(a.self.Site, op, 1)
+	a.joined.countUnapplied(op, 1)
 }
 
 // ForgetLogged forgets the ops that are logged and not applied. After a cut, a
@@ -81,6 +89,7 @@ func (a *Account) ForgetLogged() {
 func (a *Account) rebuild() {
 	a.ahead, a.inbox, a.gave = a.applied.clone(), inboxState{}, true
 	a.takesChecked = false
+	clear(a.joined.unapplied)
 	for _, op := range a.tail {
 		a.applyAhead(op)
 	}
@@ -92,6 +101,7 @@ func (a *Account) Apply(site mesh.Site, op Op) {
 		return
 	}
 	a.applied.apply(site, op)
+	a.applied.drawUnderCaps(site, op)
 	if op.kind == opGive {
 		a.gave, a.inbox = true, inboxState{}
 	}
@@ -101,6 +111,7 @@ func (a *Account) Apply(site mesh.Site, op Op) {
 	case a.tail[0] == op:
 		a.tail = a.tail[1:]
 		a.ahead.keepBack(site, op, -1)
+		a.joined.countUnapplied(op, -1)
 	default: // An entry from before those that Logged was told of.
 		a.rebuild()
 	}
@@ -113,6 +124,7 @@ func (a *Account) Apply(site mesh.Site, op Op) {
 func (a *Account) Refund(site mesh.Site, op Op) {
 	if op.kind == opCharge {
 		a.applied.refund(site, op)
+		a.applied.addUnderCaps(site, op.Day, op.payer(), -op.Tokens)
 		a.ahead.refund(site, op)
 	}
 }

@@ -3,6 +3,8 @@ package pool
 import (
 	"slices"
 	"time"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
 // Request is something that a client wants of the pool.
@@ -20,6 +22,14 @@ type Request struct {
 	For     string  // Owe: as in Details.
 	Counts  Counts  // ReportUsage: likewise. They are zero if the usage is unknown.
 	Limits  Limits  // SetBudget.
+
+	arrived mesh.Instant
+}
+
+// ArrivedAt says when a request came. A cap refuses it only for what the granter has found since then.
+func (r Request) ArrivedAt(now mesh.Instant) Request {
+	r.arrived = now
+	return r
 }
 
 // RequestKind says what a Request wants.
@@ -86,6 +96,10 @@ const (
 	Running
 	// Invalid: the request makes no sense, and never will.
 	Invalid
+	// OverCap: too little is left under the cap of its agent, or of its matter.
+	OverCap
+	// AwaitsCap: as Pending, until the granter has answered.
+	AwaitsCap
 )
 
 // Admit decides a request. The common edit is paid from this account's quota, and takes no lock.
@@ -96,6 +110,7 @@ func (a *Account) Admit(v Inputs, req Request) (Op, Verdict) {
 	day := a.day(v)
 	p, dawning := a.price(v, day, req), v.Dawning && day == v.Today
 	budget, frozen := a.budgetVerdict(day, req, p), a.frozen(v, day, p)
+	underCaps, _ := a.capVerdict(v.Board, req, p.op)
 	switch {
 	case p.running:
 		return Op{}, Running
@@ -109,11 +124,13 @@ func (a *Account) Admit(v Inputs, req Request) (Op, Verdict) {
 		return Op{}, OverBound
 	case !dawning && budget == OverBudget:
 		return Op{}, OverBudget
+	case !dawning && underCaps == OverCap:
+		return Op{}, OverCap
 	case req.RepeatOnly && p.op.kind == opOwe && a.hopeless(v, day, req, p):
 		return Op{}, Empty // A call that the pool cannot cover is told so, whatever its holder's bound.
 	case req.RepeatOnly && p.op.kind == opOwe:
 		return Op{}, OverBound
-	case !frozen && !p.elsewhere && budget == Paid && p.needs[today] <= a.ahead.quota(a.self.Site, today, day) &&
+	case !frozen && !p.elsewhere && budget == Paid && underCaps == Paid && p.needs[today] <= a.ahead.quota(a.self.Site, today, day) &&
 		p.needs[later] <= a.ahead.quota(a.self.Site, later, day):
 		if req.Kind != SetLimit {
 			a.demand.count(p.needs[today])
@@ -125,6 +142,8 @@ func (a *Account) Admit(v Inputs, req Request) (Op, Verdict) {
 		return Op{}, Frozen
 	case p.elsewhere:
 		return Op{}, Pending
+	case underCaps != Paid:
+		return Op{}, AwaitsCap
 	case budget == Pending, budget == Wait && p.needs[today] == 0: // Its hold has the tokens.
 		return Op{}, Pending
 	case !dawning && (req.Kind == Charge || req.Kind == Owe) && a.outranked(v, day):
@@ -215,6 +234,9 @@ func (a *Account) price(v Inputs, day Day, req Request) (p price) {
 		p.op.undoable = req.Kind == Charge
 		if req.Kind == Charge && req.Tokens > 0 {
 			p.op.Extension = c.extension
+		}
+		if req.Spender.matter != 0 && c.spender.matter != 0 {
+			req.Spender.matter = c.spender.matter // A refiling moves no hold.
 		}
 		if req.Kind == Charge && req.Tokens > 0 && req.Spender != c.spender {
 			p.op.author = req.Spender

@@ -24,6 +24,7 @@ type Ask struct {
 	debt    bool    // hold names a debt.
 	inDoubt bool    // The asker knows that the pool is in doubt, so it will not spend these tokens.
 	budget  Spender // If set, the tokens are room under this cap, and not quota.
+	caps    string  // If set, the ask is only this capNote.
 }
 
 // Encode appends the ask.
@@ -31,7 +32,7 @@ func (k Ask) Encode(w *wire.Writer) {
 	pb.Write(w, &pb.PoolAsk{
 		From: uint32(k.From.index()), To: uint32(k.To.index()), Day: uint64(k.day), Span: uint32(k.span),
 		Tokens: uint64(k.tokens), Ticket: k.ticket, Hold: []byte(k.hold), Debt: k.debt, InDoubt: k.inDoubt,
-		BudgetDocument: k.budget.doc, BudgetAgent: k.budget.agent,
+		BudgetDocument: k.budget.doc, BudgetAgent: k.budget.agent, Caps: []byte(k.caps),
 	})
 }
 
@@ -43,7 +44,7 @@ func DecodeAsk(r *wire.Reader) Ask {
 	ask := Ask{
 		From: check.address(m.From), To: check.address(m.To), day: Day(check.amount(m.Day)), span: span(check.Below(uint64(m.Span), uint64(spans))),
 		tokens: check.amount(m.Tokens), ticket: m.Ticket, hold: string(m.Hold), debt: m.Debt, inDoubt: m.InDoubt,
-		budget: Spender{m.BudgetDocument, m.BudgetAgent},
+		budget: Spender{doc: m.BudgetDocument, agent: m.BudgetAgent}, caps: string(m.Caps),
 	}
 	if check.Err() != nil {
 		r.Fail()
@@ -65,6 +66,10 @@ type pendingAsk struct {
 
 // Asked takes an ask, which the next Steer answers: call that at once if the replica may write.
 func (a *Account) Asked(now mesh.Instant, ask Ask) {
+	if ask.IsAboutCaps() {
+		a.receiveCapNote(ask)
+		return
+	}
 	a.pending = slices.DeleteFunc(a.pending, func(p pendingAsk) bool { return p.until <= now })
 	if ask.To == a.self && ask.From != a.self && len(a.pending) < maxPending {
 		a.pending = append(a.pending, pendingAsk{ask, now.Add(askLife)})

@@ -13,6 +13,8 @@ import (
 type Board struct {
 	// Tally is of this node's own replicas alone.
 	Tally Tally
+	// Caps are kept up to date by the node.
+	Caps Caps
 
 	site     mesh.Site
 	founding int64

@@ -28,6 +28,7 @@ type book struct {
 	overrun    [mesh.Sites]int64 // What each site has recorded, and is not yet withheld.
 	budgets    budgets
 	draws      draws
+	joinings   [mesh.Sites]joining
 	limitOwner mesh.Site // Whose log may change the limit.
 	history    history
 	doubted    bool // Its timeline has begun, and is not yet confirmed.
@@ -124,6 +125,8 @@ func (b *book) apply(site mesh.Site, op Op) {
 		b.shift(site, op)
 	case opPass, opPassHold, opPassDebt:
 		b.pass(op)
+	case opJoin:
+		b.join(site, op)
 	case opConfirm:
 		b.confirm(op)
 	case opGive:

@@ -228,7 +228,7 @@ func TestADateThatIsOpenedAgainHasWhatWasLeftOfABudget(t *testing.T) {
 func TestAnAgentsCapCountsWhatItSpentInAFullShard(t *testing.T) {
 	w, spender := newTrio(), SpenderOf("doc", "agent")
 	for i := range maxCounted {
-		w.log(0, Op{kind: opCharge, Day: 5, Tokens: 1, spender: Spender{1, uint64(2*i + 1)}})
+		w.log(0, Op{kind: opCharge, Day: 5, Tokens: 1, spender: Spender{doc: 1, agent: uint64(2*i + 1)}})
 	}
 	w.insist(0, Request{Tokens: 600, Spender: spender})
 	w.insist(0, Request{Kind: SetBudget, Spender: spender, Limits: Limits{NoLimit, 900}})

@@ -145,7 +145,7 @@ func (a *Account) priceDebt(v Inputs, day Day, req Request, d *debt) (p price) {
 		p.op.at = max(expires, d.expires)
 	default:
 		p.op = d.about(opReport)
-		p.needs[today] = a.coverable(v, day, d, req.Tokens-d.tokens)
+		p.needs[today] = a.coverable(v, day, req, d)
 		p.op.Tokens = min(req.Tokens, d.tokens) + p.needs[today]
 		p.op.at, p.op.overrun = expires, req.Tokens-p.op.Tokens
 	}
@@ -153,9 +153,10 @@ func (a *Account) priceDebt(v Inputs, day Day, req Request, d *debt) (p price) {
 	return p
 }
 
-// coverable is how much of a call's excess over its debt the pool and the budgets seem to have left.
+// coverable is how much of a call's excess over its debt the pool, the budgets and the caps seem to have left.
 // It is then gathered like any other cost, which is the proof.
-func (a *Account) coverable(v Inputs, day Day, d *debt, excess int64) int64 {
+func (a *Account) coverable(v Inputs, day Day, req Request, d *debt) int64 {
+	excess := req.Tokens - d.tokens
 	if excess <= 0 || d.day < day {
 		return 0
 	}
@@ -163,6 +164,11 @@ func (a *Account) coverable(v Inputs, day Day, d *debt, excess int64) int64 {
 	excess = min(excess, t.Limit-t.Spent-t.Held)
 	for c := range a.ahead.capsOn(d.spender, day) {
 		excess = min(excess, c.left())
+	}
+	for key := range (Op{Tokens: 1, spender: d.spender}).capDraws() {
+		if s, capped := a.standingUnder(v.Board, capDay{key, day}, req); capped {
+			excess = min(excess, s.most)
+		}
 	}
 	return max(excess, 0)
 }

@@ -67,6 +67,7 @@ const (
 	opPassDebt        // Let another site's log change or pay a debt.
 	opConfirm         // End the doubt that began with the timeline.
 	opTakeUpTo        // Take as much of a counter as brings what was taken of it to Tokens. Only logs of version 0.1 have it.
+	opJoin            // Promise, for the sites in standing, to take no grant under a cap from a round before at.
 	opKinds
 )
 
@@ -186,7 +187,7 @@ func (op Op) Encode(w *wire.Writer) {
 		w.Text(op.model.name())
 		w.Uint(uint64(op.overrun))
 	}
-	if op.kind == opBudget {
+	if op.kind == opBudget || op.kind == opJoin {
 		w.Int(op.standing)
 		w.Int(op.at)
 	}
@@ -256,8 +257,11 @@ func DecodeOp(r *wire.Reader) (op Op) {
 	if op.isAboutDebt() {
 		op.model, op.overrun = modelNamed(r.Text()), decodeAmount(r)
 	}
-	if op.kind == opBudget {
+	if op.kind == opBudget || op.kind == opJoin {
 		op.standing, op.at = r.Int(), r.Int()
+	}
+	if op.kind == opJoin && uint64(op.standing) > uint64(mesh.Everyone) {
+		r.Fail()
 	}
 	if op.Tokens < 0 && op.kind != opAdjust && op.kind != opTake && op.kind != opClaim && op.kind != opBudget {
 		r.Fail()

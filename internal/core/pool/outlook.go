@@ -23,13 +23,14 @@ const (
 // An outlook sums up the board for one day. Its sums are floats because they
 // only steer, and because reports of different ages can add up to more than any limit.
 type outlook struct {
-	day       Day
-	totals    Totals
-	reachable [mesh.Shards]mesh.SiteSet // The accounts that can be expected to answer.
-	free      float64                   // Their quota.
-	rate      float64                   // Their spending, in tokens a second.
-	first     rank                      // Of the one whose requests have waited longest.
-	raising   bool                      // Some account, reachable or not, has given notice of a raise.
+	day        Day
+	totals     Totals
+	reachable  [mesh.Shards]mesh.SiteSet // The accounts that can be expected to answer.
+	free       float64                   // Their quota.
+	rate       float64                   // Their spending, in tokens a second.
+	first      rank                      // Of the one whose requests have waited longest.
+	raising    bool                      // Some account, reachable or not, has given notice of a raise.
+	awaitsCaps bool                      // A reachable one does.
 }
 
 // starving reports whether requests wait at a reachable account.
@@ -48,6 +49,7 @@ func (b *Board) survey(day Day) outlook {
 			o.reachable[at.Shard] = o.reachable[at.Shard].With(at.Site)
 			o.free += float64(r.quota(today, day))
 			o.rate += float64(r.Rate)
+			o.awaitsCaps = o.awaitsCaps || r.awaitsCaps
 			if own := (rank{r.ticket, at}); own.compare(o.first) < 0 {
 				o.first = own
 			}

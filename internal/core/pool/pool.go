@@ -19,7 +19,7 @@
 // and the debts of earlier dates (past.go).
 //
 // A model call's hold is a debt, which can only become a charge (debts.go). A document
-// may have a budget, which binds beside the pool (budgets.go).
+// may have a budget, which binds beside the pool (budgets.go). So do the caps of agents and matters (caps.go).
 //
 // Safety rests on those rules alone (book.go). The [Board], on which accounts
 // post [Report]s, and the [Ask]s that they send each other, only steer quota

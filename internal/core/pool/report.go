@@ -43,6 +43,7 @@ type figures struct {
 	opened        dateSet // Has every date that the applied ops have opened or excepted.
 	changes       uint64
 	raising       bool
+	awaitsCaps    bool
 }
 
 // Report returns the account's state, and whether that has changed since the
@@ -59,7 +60,7 @@ func (a *Account) Report() (r Report, changed bool) {
 		members: b.members, timeline: a.timeline, doubted: b.doubts(day), checked: a.checked,
 		later: a.ahead.quota(a.self.Site, later, day), ticket: a.ticket,
 		spent: t.BySite, held: t.Held, limit: b.history.limit(day), changes: b.history.changes, raising: a.raising(day),
-		standingLimit: b.history.standingLimit(), limitDay: b.history.limitDay(), opened: b.opened(),
+		standingLimit: b.history.standingLimit(), limitDay: b.history.limitDay(), opened: b.opened(), awaitsCaps: a.awaitsCaps,
 	}
 	if a.report.seq > 0 && f == a.report.figures && !a.gave && slices.Equal(a.balances, a.report.balances) {
 		return a.report, false
@@ -117,7 +118,7 @@ func (r Report) Encode(w *wire.Writer) {
 		Held: r.held, Limit: r.limit, Changes: r.changes, Raising: r.raising, StandingLimit: r.standingLimit, Opened: opened,
 		Seq: r.seq, GivenToday: countersProto(r.given[today]), GivenLater: countersProto(r.given[later]),
 		GivenInAdvance: countersProto(r.givenInAdvance), Members: uint32(r.members), Timeline: r.timeline, Doubted: r.doubted, Checked: r.checked,
-		LimitDay: uint64(r.limitDay),
+		LimitDay: uint64(r.limitDay), AwaitsCaps: r.awaitsCaps,
 	}
 	for _, b := range r.balances {
 		m.BalanceDates, m.Balances = append(m.BalanceDates, uint64(b.date)), append(m.Balances, b.tokens)
@@ -151,7 +152,7 @@ func DecodeReport(r *wire.Reader) Report {
 		From: check.address(m.From), Day: Day(check.amount(m.Day)), Quota: m.Quota, Rate: check.amount(m.Rate),
 		view: m.View, active: m.Active, present: check.SiteSet(m.Present), later: m.Later, ticket: m.Ticket,
 		members: check.SiteSet(m.Members), timeline: m.Timeline, doubted: m.Doubted, checked: m.Checked, limitDay: Day(check.amount(m.LimitDay)),
-		held: m.Held, limit: m.Limit, changes: m.Changes, raising: m.Raising, standingLimit: m.StandingLimit, opened: decodeDateSet(opened),
+		awaitsCaps: m.AwaitsCaps, held: m.Held, limit: m.Limit, changes: m.Changes, raising: m.Raising, standingLimit: m.StandingLimit, opened: decodeDateSet(opened),
 	}}
 	copy(report.spent[:], m.Spent)
 	report.given[today], report.given[later] = check.counters(m.GivenToday, accounts), check.counters(m.GivenLater, accounts)

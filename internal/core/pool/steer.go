@@ -21,6 +21,7 @@ type cycle struct {
 
 	demands      map[Spender]*capDemand
 	awaitsBudget bool
+	capDemands   map[capDay]allowanceDemand
 }
 
 // Steer moves quota towards demand. Call it on every tick, when a request
@@ -50,7 +51,9 @@ func (a *Account) Steer(v Inputs, waiting []Request) ([]Op, []Ask) {
 	a.confirmTimeline(&t)
 	a.withhold(&t)
 	a.adoptBudgets(&t)
+	a.checkMembership(&t)
 	a.weigh(&t, waiting)
+	a.steerCaps(&t)
 	a.askForRoom(&t)
 	a.discardHolds(&t)
 	a.discardLapsed(&t)
@@ -116,6 +119,7 @@ func (a *Account) weigh(t *cycle, waiting []Request) {
 			t.closing = append(t.closing, key)
 		}
 		a.weighBudget(t, req, p)
+		a.weighCaps(t, req, p.op)
 		// What can be paid now is not sent on, even to an older rival: that only delays both.
 		payable := p.needs[today] <= t.quota[today] && p.needs[later] <= t.quota[later]
 		for s, tokens := range p.needs {
@@ -149,11 +153,11 @@ func (a *Account) askToPass(t *cycle, op Op) {
 func (a *Account) Short(v Inputs) bool {
 	o := v.Board.look(a.day(v))
 	waits := a.ticket != 0 || len(a.passAt) > 0 || a.budgetWait.waiting || a.inDoubt(v.Board, o.day) || a.awaitsLimitOwner(o.day)
-	return waits || o.starving() || o.rate > 0 && o.runway() < maxRunway
+	return waits || a.awaitsCaps || o.awaitsCaps || o.starving() || o.rate > 0 && o.runway() < maxRunway
 }
 
 // Busy reports whether the account wants Steer every 20 ms or so. Otherwise four times a second will do.
 func (a *Account) Busy() bool {
 	return a.demand.rate > 0 || a.demand.counted > 0 || a.ticket != 0 || len(a.pending) > 0 || a.ahead.doubts(a.steeredOn) ||
-		len(a.requests[today].sent) > 0 || len(a.requests[later].sent) > 0
+		len(a.requests[today].sent) > 0 || len(a.requests[later].sent) > 0 || a.busyWithCaps()
 }

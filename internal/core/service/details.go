@@ -17,13 +17,23 @@ func (s *Service) detailsOf(doc string, request pool.Request) wire.Extension {
 		return ""
 	}
 	d := pool.Details{For: request.For, Counts: request.Counts}
-	if request.Kind == pool.Charge || request.Kind == pool.Reserve || request.Kind == pool.Owe {
-		if d.UnixMS = s.stampMS; s.config.RefiledIn != nil {
-			d.Matter = s.config.RefiledIn(doc)
-		}
+	if drawsAnew(request) {
+		d.UnixMS, d.Matter = s.stampMS, s.refiledIn(doc)
 	}
 	if d != s.lastDetails.Details {
 		s.lastDetails = lastDetails{d, d.Extension()}
 	}
 	return s.lastDetails.encoded
+}
+
+// drawsAnew is false of a request that can only change or end a hold or a debt.
+func drawsAnew(request pool.Request) bool {
+	return request.Kind == pool.Charge || request.Kind == pool.Reserve || request.Kind == pool.Owe
+}
+
+func (s *Service) refiledIn(doc string) string {
+	if s.config.RefiledIn == nil {
+		return ""
+	}
+	return s.config.RefiledIn(doc)
 }

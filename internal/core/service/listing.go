@@ -28,5 +28,6 @@ func (q *Summaries) documents() []string         { return q.Docs }
 func (*List) documents() []string                { return nil }
 func (*Staleness) documents() []string           { return nil }
 func (*Ledger) documents() []string              { return nil }
+func (*CapUse) documents() []string              { return nil }
 func (*Totals) documents() []string              { return nil }
 func (*Holds) documents() []string               { return nil }

@@ -124,15 +124,16 @@ type Service struct {
 	lastDetails  lastDetails
 	out          Output
 
-	submitted  []*call
-	waiting    []*call // to be tried again, oldest first
-	logged     []*call // waiting for their entries, oldest first
-	changed    bool    // something has changed that a waiting call may have waited for
-	woken      bool    // something has come that one did wait for
-	serving    bool
-	couldWrite bool
-	unpaid     []pool.Request // of the waiting calls
-	steerSoon  bool
+	submitted   []*call
+	waiting     []*call // to be tried again, oldest first
+	logged      []*call // waiting for their entries, oldest first
+	changed     bool    // something has changed that a waiting call may have waited for
+	woken       bool    // something has come that one did wait for
+	serving     bool
+	couldWrite  bool
+	unpaid      []pool.Request // of the waiting calls
+	steerSoon   bool
+	heardOfCaps bool // since the last steer
 
 	converting  map[string]bool // the documents that have a conversion among the calls
 	raceChecks  []*raceCheck

@@ -29,7 +29,7 @@ var (
 // Asked hands over another account's request for tokens.
 func (s *Service) Asked(ask pool.Ask) {
 	s.state.Account.Asked(s.now(), ask)
-	s.steerSoon = true
+	s.steerSoon, s.heardOfCaps = true, s.heardOfCaps || ask.IsAboutCaps()
 }
 
 // PoolInputs is what the account must know of the world now.
@@ -58,8 +58,10 @@ func (s *Service) WaitsFor(absent mesh.Site) bool {
 
 // pay logs an entry together with its debit, or has its call wait for tokens.
 func (s *Service) pay(c *call, e *entry.Entry, doc string, request pool.Request) *problem.Error {
-	op, verdict := s.state.Account.Admit(s.PoolInputs(), request)
-	if !s.config.Log.Writable() && (verdict != pool.Paid || s.state.Account.Budgeted(request.Spender) || !s.config.Log.SpeculationCovers(op)) {
+	request = s.underCaps(doc, request).ArrivedAt(c.arrived)
+	account := s.state.Account
+	op, verdict := account.Admit(s.PoolInputs(), request)
+	if !s.config.Log.Writable() && (verdict != pool.Paid || account.Budgeted(request.Spender) || account.Capped(s.config.Board, op) || !s.config.Log.SpeculationCovers(op)) {
 		return ErrRejoining
 	}
 	switch {
@@ -73,6 +75,8 @@ func (s *Service) pay(c *call, e *entry.Entry, doc string, request pool.Request)
 		return errCallRunning
 	case verdict == pool.OverBudget:
 		return s.refuseOnceFresh(c, s.errOverBudget(request)) // another site may just have applied this very edit, or freed some of the budget
+	case verdict == pool.OverCap:
+		return s.refuseOnceFresh(c, errOverCap(account.CapInTheWay(s.PoolInputs(), request), request.Tokens))
 	case verdict == pool.Closed:
 		return s.refuse(c, errHoldClosed)
 	case verdict == pool.OverBound:
@@ -112,6 +116,8 @@ func (s *Service) awaitTokens(c *call, request pool.Request, verdict pool.Verdic
 		return errUnsure // another site may have applied this very edit, or granted its hold
 	case verdict == pool.Pending:
 		return errNotPassed
+	case verdict == pool.AwaitsCap:
+		return errAwaitsCap
 	case verdict == pool.Frozen:
 		return errFrozen
 	case verdict == pool.Overdue:
@@ -126,14 +132,15 @@ func (s *Service) steerFor(c *call, request pool.Request) {
 	s.unpaid, c.unpaid = append(s.unpaid, request), true
 }
 
-// steer moves quota towards demand, and reports whether it logged anything.
+// steer moves quota towards demand, and reports whether waiting calls may now fare better.
 func (s *Service) steer() bool {
 	ops, asks := s.state.Account.Steer(s.PoolInputs(), s.unpaid)
 	for _, op := range ops {
 		s.config.Log.Append(&entry.Entry{Kind: entry.Note, Op: op})
 	}
-	s.out.Asks, s.steerSoon = append(s.out.Asks, asks...), false
-	return len(ops) > 0
+	news := len(ops) > 0 || s.heardOfCaps
+	s.out.Asks, s.steerSoon, s.heardOfCaps = append(s.out.Asks, asks...), false, false
+	return news
 }
 
 // Report tells the node's board how the account stands, before the cycle's answers go out. It is silent until the replica serves: a learner's or an old disk's figures would mislead the others.

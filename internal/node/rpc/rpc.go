@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"quillmesh.dev/quillmesh/internal/problem"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
@@ -198,6 +200,9 @@ func begin(kind byte, id uint64) wire.Writer {
 	return w
 }
 
+// fieldCap is the first of an error's extension.
+const fieldCap = 1
+
 // WriteError keeps a problem's code. Any other error leaves the outcome unknown.
 func WriteError(w *wire.Writer, err error) {
 	p, ok := errors.AsType[*problem.Error](err)
@@ -206,13 +211,20 @@ func WriteError(w *wire.Writer, err error) {
 	}
 	w.Text(string(p.Code))
 	w.Text(p.Detail)
-	w.EmptyExtension()
+	var more []byte
+	if p.Cap != "" {
+		more = protowire.AppendString(protowire.AppendTag(nil, fieldCap, protowire.BytesType), p.Cap)
+	}
+	w.Bytes(more)
 }
 
 // ReadError reads what WriteError wrote.
 func ReadError(r *wire.Reader) *problem.Error {
 	p := &problem.Error{Code: problem.Code(r.Text()), Detail: r.Text()}
-	r.SkipExtension()
+	more := r.Bytes()
+	if field, kind, size := protowire.ConsumeTag(more); field == fieldCap && kind == protowire.BytesType {
+		p.Cap, _ = protowire.ConsumeString(more[size:])
+	}
 	if r.End() != nil {
 		return ErrUnreachable
 	}
