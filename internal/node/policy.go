@@ -17,6 +17,7 @@ func (n *Node) openPolicy(disk kv.Disk) (err error) {
 		Send:       func(to string, message []byte) { n.links.Send(to, topicPolicy, message) },
 		Cluster:    n.clusterForPolicy,
 		DropSilent: n.dropSilent,
+		Caps:       &n.board.Caps,
 	})
 	return err
 }

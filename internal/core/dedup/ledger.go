@@ -87,7 +87,7 @@ func (r *Record) row() Charge {
 // Each visits every row, and stops at the first error.
 func (l *Ledger) Each(visit func(Charge) error) error {
 	rows := func(visit func(Sum) error) error {
-		return l.eachAfter(l.tables.Disk, mesh.Vector{}, func(c Charge) error { return visit(Sum{c, 1}) })
+		return l.eachAfter(l.tables.Disk, mesh.Vector{}, func(c Charge) error { return visit(c.alone()) })
 	}
 	return l.withGivenUp(rows, func(s Sum) error { return visit(s.Charge) })
 }
@@ -102,7 +102,7 @@ func (l *Ledger) withGivenUp(each func(func(Sum) error) error, visit func(Sum) e
 	if err != nil || left <= 0 {
 		return err
 	}
-	return visit(Sum{Charge{Tokens: left}, 1})
+	return visit(Charge{Tokens: left}.alone())
 }
 
 func (l *Ledger) eachAfter(disk kv.Reader, after mesh.Vector, visit func(Charge) error) error {

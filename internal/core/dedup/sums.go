@@ -26,7 +26,10 @@ const blocksPerSum = 4
 type Sum struct {
 	Charge
 	Count int64
+	Worth pool.Money // A sum has no Rates.
 }
+
+func (c Charge) alone() Sum { return Sum{c, 1, c.Money()} }
 
 // stemOf is the start of an ID, which says who used it: up to its first slash, or else its last colon.
 func stemOf(id string) string {
@@ -155,7 +158,7 @@ func (t Tables) sumBlocks(summed *[levels]mesh.Vector, site mesh.Site, after, th
 			if enough--; r.IsCharged() {
 				row := r.row()
 				of := dayOf{r.Op.Day.Date(), row.Alike()}
-				added[of] = added[of].plus(total{row.Tokens, 1, row.Counts})
+				added[of] = added[of].plus(total{row.Tokens, 1, row.Counts, row.Money()})
 			}
 		})
 		if enough <= 0 {
@@ -203,10 +206,11 @@ func (t Tables) addToSums(batch kv.Batch, byKey map[string]total) error {
 type total struct {
 	tokens, charges int64
 	counts          pool.Counts
+	money           pool.Money
 }
 
 func (t total) plus(u total) total {
-	return total{t.tokens + u.tokens, t.charges + u.charges, t.counts.Plus(u.counts)}
+	return total{t.tokens + u.tokens, t.charges + u.charges, t.counts.Plus(u.counts), t.money.Plus(u.money)}
 }
 
 func (t total) row() (w wire.Writer) {
@@ -217,6 +221,10 @@ func (t total) row() (w wire.Writer) {
 			w.Int(count)
 		}
 	}
+	if t.money != (pool.Money{}) { // It then has counts too.
+		w.Int(t.money.Cost)
+		w.Int(t.money.Priced)
+	}
 	return w
 }
 
@@ -225,6 +233,9 @@ func readTotal(row []byte) (total, error) {
 	t := total{tokens: r.Int(), charges: r.Int()}
 	if len(r.Rest()) > 0 {
 		t.counts = pool.Counts{Input: r.Int(), CacheRead: r.Int(), CacheWrite: r.Int(), Output: r.Int()}
+	}
+	if len(r.Rest()) > 0 {
+		t.money = pool.Money{Cost: r.Int(), Priced: r.Int()}
 	}
 	return t, damagedSums(r.End())
 }

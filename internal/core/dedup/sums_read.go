@@ -78,7 +78,7 @@ func (s sumReader) givenUp(visit func(Sum) error) error {
 	if err := s.fewest(func(sum Sum) error { left -= sum.Tokens; return nil }); err != nil || left <= 0 {
 		return err
 	}
-	return visit(Sum{Charge{Tokens: left}, 1})
+	return visit(Charge{Tokens: left}.alone())
 }
 
 func (s sumReader) each(l level, docs Documents, visit func(Sum) error) (err error) {
@@ -92,7 +92,7 @@ func (s sumReader) each(l level, docs Documents, visit func(Sum) error) (err err
 		if doc := c.document(); doc < docs.First || docs.isPast(doc) {
 			return nil
 		}
-		return visit(Sum{c, 1})
+		return visit(c.alone())
 	})
 }
 
@@ -102,7 +102,7 @@ func (s sumReader) scan(day kv.Table, from []byte, docs Documents, visit func(Su
 	err := s.disk.Scan(from, day.End(), func(key, row []byte) bool {
 		r := wire.NewReader(key[len(day):])
 		t, damage := readTotal(row)
-		sum := Sum{Charge{Doc: r.Text(), ID: r.Text(), Debt: r.Text(), Model: r.Text(), Tokens: t.tokens}, t.charges}
+		sum := Sum{Charge{Doc: r.Text(), ID: r.Text(), Debt: r.Text(), Model: r.Text(), Tokens: t.tokens}, t.charges, t.money}
 		if sum.Counts = t.counts; len(r.Rest()) > 0 {
 			sum.Matter, sum.For = r.Text(), r.Text()
 		}

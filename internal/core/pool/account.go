@@ -182,5 +182,8 @@ func (a *Account) moveOp(t *cycle, kind opKind, s span, peer Address, tokens int
 	return op
 }
 
+// Members are those of the view that has begun.
+func (a *Account) Members() mesh.SiteSet { return a.applied.members }
+
 // keeps reports whether this log acts for the given site.
 func (a *Account) keeps(site mesh.Site) bool { return a.ahead.agent(site) == a.self.Site }

@@ -104,6 +104,17 @@ type CapUse struct {
 	Unknown bool // What was drawn on this date is lost.
 }
 
+// Add sums another shard's into u.
+func (u *CapUse) Add(other CapUse) {
+	if u.Used == nil {
+		u.Used = map[CapKey]int64{}
+	}
+	for key, tokens := range other.Used {
+		u.Used[key] += tokens
+	}
+	u.Unknown = u.Unknown || other.Unknown
+}
+
 // CapUse reads the applied entries. With no keys, it gives every agent and matter that is under a cap.
 func (a *Account) CapUse(caps *Caps, day Day, keys []CapKey) CapUse {
 	use := CapUse{map[CapKey]int64{}, a.applied.history.drawsLost(day.Date())}

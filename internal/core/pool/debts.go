@@ -271,6 +271,11 @@ func (a *Account) Debt(id string) (Hold, bool) {
 // Owes reports whether a debt is open, counting this site's entries that are not yet applied.
 func (a *Account) Owes(id string) bool { return a.ahead.debts.find(id) != nil }
 
+// OwesBefore reports whether the applied entries leave a debt that will be charged to an earlier date.
+func (a *Account) OwesBefore(date Date) bool {
+	return slices.ContainsFunc(a.applied.history.days, func(d dayTotals) bool { return d.date < date && d.owed > 0 })
+}
+
 func (ds debts) encode(w *wire.Writer) {
 	w.Count(ds.byID.Len())
 	ds.byID.Ascend(func(d *debt) bool {

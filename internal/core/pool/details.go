@@ -13,6 +13,7 @@ type Details struct {
 	Matter string // only if the document had been refiled by then: otherwise its name says
 	For    string // on whose behalf a model was called, on the agent's word
 	Counts Counts
+	Rates  Rates // of its model, when the call began
 }
 
 // Counts are a model call's tokens, by the rate at which a provider bills them. Input leaves out the cached ones.
@@ -46,6 +47,11 @@ const (
 	fieldCacheRead
 	fieldCacheWrite
 	fieldOutput
+	fieldInputRate
+	fieldCacheReadRate
+	fieldCacheWriteRate
+	fieldOutputRate
+	fieldRatesKnown
 )
 
 // Extension leaves out what is zero. Two that are joined read as one that has the fields of both.
@@ -61,12 +67,18 @@ func (d Details) Extension() wire.Extension {
 			b = protowire.AppendString(protowire.AppendTag(b, protowire.Number(field), protowire.BytesType), *text)
 		}
 	}
+	if d.Rates.Known {
+		b = protowire.AppendVarint(protowire.AppendTag(b, fieldRatesKnown, protowire.VarintType), 1)
+	}
 	return wire.Extension(b)
 }
 
-func (d *Details) numbers() [fieldOutput + 1]*int64 {
-	c := &d.Counts
-	return [...]*int64{fieldUnixMS: &d.UnixMS, fieldInput: &c.Input, fieldCacheRead: &c.CacheRead, fieldCacheWrite: &c.CacheWrite, fieldOutput: &c.Output}
+func (d *Details) numbers() [fieldOutputRate + 1]*int64 {
+	c, r := &d.Counts, &d.Rates
+	return [...]*int64{
+		fieldUnixMS: &d.UnixMS, fieldInput: &c.Input, fieldCacheRead: &c.CacheRead, fieldCacheWrite: &c.CacheWrite, fieldOutput: &c.Output,
+		fieldInputRate: &r.Input, fieldCacheReadRate: &r.CacheRead, fieldCacheWriteRate: &r.CacheWrite, fieldOutputRate: &r.Output,
+	}
 }
 
 func (d *Details) texts() [fieldFor + 1]*string {
@@ -85,6 +97,8 @@ func DetailsIn(e wire.Extension) (d Details) {
 		case kind == protowire.VarintType && int(field) < len(numbers) && numbers[field] != nil:
 			number, _ := protowire.ConsumeVarint(value)
 			*numbers[field] = int64(number)
+		case field == fieldRatesKnown:
+			d.Rates.Known = true
 		case kind == protowire.BytesType && int(field) < len(texts) && texts[field] != nil:
 			text, _ := protowire.ConsumeBytes(value)
 			*texts[field] = string(text)

@@ -31,6 +31,7 @@ type (
 	Seen        = service.Seen
 	Ledger      = service.Ledger
 	Totals      = service.Totals
+	Closed      = service.Closed
 	CapUse      = service.CapUse
 	Holds       = service.Holds
 	PoolRequest = service.PoolRequest

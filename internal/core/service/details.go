@@ -20,6 +20,9 @@ func (s *Service) detailsOf(doc string, request pool.Request) wire.Extension {
 	if drawsAnew(request) {
 		d.UnixMS, d.Matter = s.stampMS, s.refiledIn(doc)
 	}
+	if request.Kind == pool.Owe && s.config.RatesAt != nil {
+		d.Rates = s.config.RatesAt(request.Model, d.UnixMS)
+	}
 	if d != s.lastDetails.Details {
 		s.lastDetails = lastDetails{d, d.Extension()}
 	}

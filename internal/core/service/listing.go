@@ -29,5 +29,6 @@ func (*List) documents() []string                { return nil }
 func (*Staleness) documents() []string           { return nil }
 func (*Ledger) documents() []string              { return nil }
 func (*CapUse) documents() []string              { return nil }
+func (*Closed) documents() []string              { return nil }
 func (*Totals) documents() []string              { return nil }
 func (*Holds) documents() []string               { return nil }

@@ -16,7 +16,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
-// Request is one of *Edit, *Import, *Verdict, *Create, *Read, *History, *Staleness, *Barrier, *List, *Summaries, *Changes, *Announce, *Seen, *Ledger, *Totals, *CapUse, *Holds, *PoolRequest, *Get, *Set, *Erase, *Lapsed and *Decisions.
+// Request is one of *Edit, *Import, *Verdict, *Create, *Read, *History, *Staleness, *Barrier, *List, *Summaries, *Changes, *Announce, *Seen, *Ledger, *Totals, *CapUse, *Closed, *Holds, *PoolRequest, *Get, *Set, *Erase, *Lapsed and *Decisions.
 // Each gets exactly one Answer, within Config.Patience, unless the replica is thrown away.
 type Request interface {
 	// try answers the request or logs an entry for it, and returns nil;
@@ -195,6 +195,7 @@ type Answer struct {
 	Erased    []string // see ErasedWithHolds
 	Budget    *pool.BudgetUse
 	CapUse    *pool.CapUse
+	IsClosed  bool
 }
 
 // Reading is a document at one moment. It may be used on any goroutine.

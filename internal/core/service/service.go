@@ -86,6 +86,8 @@ type Config struct {
 
 	// RefiledIn gives the matter of a document that has been refiled, and otherwise "". It must be quick, and may be nil.
 	RefiledIn func(doc string) string
+	// RatesAt gives a model's price at a time. It too must be quick, and may be nil.
+	RatesAt func(model string, unixMS int64) pool.Rates
 
 	LoggedPayloads func() map[chunk.ID]bool // as for history.Config
 	Saved          func() mesh.Vector       // the entries that the checkpoint on the disk has applied

@@ -60,6 +60,7 @@ type batchAnswer struct {
 		Title      string           `json:"title,omitzero"`
 		Code       problem.Code     `json:"code,omitzero"`
 		Detail     string           `json:"detail,omitzero"`
+		Cap        string           `json:"cap,omitzero"`
 		RetryAfter int              `json:"retry_after,omitzero" jsonschema:"in seconds, where an edit alone would have had the header Retry-After"`
 	} `json:"results" jsonschema:"one for each edit, in the same order"`
 }

@@ -77,8 +77,10 @@ func (s *server) matterIn(c *call) (id string, err error) {
 	return id, c.lapse()
 }
 
-func (s *server) requireMatters() error {
-	if off := s.node.Require(wire.Matters); off != nil {
+func (s *server) requireMatters() error { return s.require(wire.Matters) }
+
+func (s *server) require(feature wire.Feature) error {
+	if off := s.node.Require(feature); off != nil {
 		return off
 	}
 	return nil

@@ -76,6 +76,8 @@ type chargeAnswer struct {
 	CacheWrite int64 `json:"cache_write,omitzero"`
 	Output     int64 `json:"output,omitzero"`
 	Unknown    int64 `json:"unknown,omitzero" jsonschema:"charged without a usage from the provider"`
+
+	Cost *int64 `json:"cost,omitzero" jsonschema:"in millionths of the firm's currency, at the price when the call began; absent without a price or a usage"`
 }
 
 var ledgerParameters = append(slices.Clone(dayParameters), freshParameter, endMarkParameter)
@@ -128,6 +130,9 @@ func appendCharge(b []byte, charge tokens.Charge) []byte {
 		number(`,"cache_write":`, split.CacheWrite)
 		number(`,"output":`, split.Output)
 		number(`,"unknown":`, split.Unknown)
+		if money := charge.Money(); money.Priced > 0 {
+			number(`,"cost":`, money.Cost)
+		}
 	}
 	if charge.UnixMS != 0 {
 		b = append(time.UnixMilli(charge.UnixMS).UTC().AppendFormat(append(b, `,"time":"`...), time.RFC3339Nano), '"')

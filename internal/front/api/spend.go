@@ -5,6 +5,7 @@ import (
 	"encoding/csv"
 	"io"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -27,6 +28,7 @@ const (
 
 var spendParameters = slices.Concat(dayParameters, listParameters, []parameter{
 	{"days", "integer", "how many days, ending with that one; at most 400, and 1 if absent"},
+	{"month", "string", "such as 2027-01, in UTC, in place of day and days; its rows have no day"},
 	{"by", "string", "what tells a day's rows apart: some of doc, agent, model, matter and for, with commas between them, or just day; the first three if absent"},
 	{"agent", "string", "only this agent's charges"},
 	{"model", "string", "only this model's charges"},
@@ -39,7 +41,8 @@ var spendParameters = slices.Concat(dayParameters, listParameters, []parameter{
 type spendAnswer struct {
 	Rows  []spend.Row `json:"rows"`
 	Next  string      `json:"next,omitzero" jsonschema:"the after of the next page; absent on the last"`
-	Days  []time.Time `json:"days" jsonschema:"the days that were asked for, including those on which nothing was spent"`
+	Days  []time.Time `json:"days" jsonschema:"the days that were asked for, including those on which nothing was spent; of a month, those that have charges"`
+	Final *bool       `json:"final,omitzero" jsonschema:"only of a month: it is over, its calls are all charged, and its rows will never change"`
 	Stale bool        `json:"stale"`
 }
 
@@ -58,12 +61,12 @@ func (s *server) spend(c *call) error {
 	if err := c.checkSpendOf(query.Only.Matter); err != nil {
 		return err
 	}
-	q.refuseUnbuilt("month", "give the month's last day as day, and its length as days")
 	if format != "" && format != "csv" && format != "json" {
 		q.refuse("format must be json or csv")
 	}
-	if q.Has("month") { // To ignore it would pass today's rows off as that month's.
-		q.refuse("spend is not added up by month: give the month's last day as day, and its length as days")
+	month, err := time.Parse("2006-01", q.Get("month"))
+	if query.AsOne = q.Has("month"); query.AsOne && (err != nil || month.Unix() < 0 || month.Year() > 2200 || q.Has("day") || q.Has("days")) {
+		q.refuse("month must be like 2027-01, and takes the place of day and days")
 	}
 	last, err := c.day()
 	if err == nil {
@@ -76,14 +79,18 @@ func (s *server) spend(c *call) error {
 	if off := s.node.Format().Require(wire.ChargeDetails); off != nil && query.IsForBill() {
 		return off
 	}
-	pool, err := tokens.PoolOp.Do(&c.req, last)
+	var final *bool
+	if query.AsOne {
+		var found tokens.Month
+		found, err = tokens.MonthOp.Do(&c.req, month)
+		query.Days, final = found.Days, &found.Final
+		c.w.Header().Set(finalHeader, strconv.FormatBool(found.Final))
+	} else {
+		query.Days, err = s.daysUpTo(c, last, days)
+	}
 	if err != nil {
 		return err
 	}
-	for day := pool.Day; len(query.Days) < days && day.Unix() >= 0; day = day.Add(-s.node.Period()) {
-		query.Days = append(query.Days, day.UTC())
-	}
-	slices.Reverse(query.Days)
 	query.Within = cmp.Or(time.Until(c.req.Due())-answerWithin/2, time.Nanosecond)
 	if format == "csv" {
 		return c.writeSpendCSV(query)
@@ -92,7 +99,19 @@ func (s *server) spend(c *call) error {
 	if err != nil {
 		return err
 	}
-	return c.reply(spendAnswer{page.Rows, page.Next, query.Days, c.stale()})
+	return c.reply(spendAnswer{page.Rows, page.Next, query.Days, final, c.stale()})
+}
+
+// finalHeader says of a month's CSV file what final does in JSON.
+const finalHeader = "Quillmesh-Final"
+
+func (s *server) daysUpTo(c *call, last time.Time, count int) (days []time.Time, _ error) {
+	pool, err := tokens.PoolOp.Do(&c.req, last)
+	for day := pool.Day; err == nil && len(days) < count && day.Unix() >= 0; day = day.Add(-s.node.Period()) {
+		days = append(days, day.UTC())
+	}
+	slices.Reverse(days)
+	return days, err
 }
 
 // checkSpendOf lets a matter's team ask about that. All else that is about no one document needs a right to every one.

@@ -208,7 +208,9 @@ func (c *call) withSize(refusal error) error {
 	if !known || p.Code != problem.NoHeadroom && p.Code != problem.HoldLimit {
 		return refusal
 	}
-	return problem.New(p.Code, "this call needs a hold of %d tokens, %d for its input and %d for its output, so a smaller one may fit; %s", c.tokens(), c.input, c.output, p.Detail)
+	sized := problem.New(p.Code, "this call needs a hold of %d tokens, %d for its input and %d for its output, so a smaller one may fit; %s", c.tokens(), c.input, c.output, p.Detail)
+	sized.Cap = p.Cap
+	return sized
 }
 
 // stopRetries keeps both providers' SDKs from repeating, by themselves, a failure that was charged.

@@ -20,14 +20,19 @@ type Kind uint32
 const (
 	OfMatter Kind = iota + 1 // the matter with that ID
 	OfFiling                 // the matter into which the document of that name was refiled
+	OfCap                    // the cap with that ID
+	OfPrices                 // the prices of the model of that name
 )
 
 // Reach gives the documents on which a setting bears, by their own or their filed names.
 func (k Key) Reach() Reach {
-	if k.Kind == OfMatter {
+	switch k.Kind {
+	case OfMatter:
 		return Reach{Docs: Scopes{k.Name + ".*"}}
+	case OfFiling:
+		return Reach{Docs: Scopes{k.Name}}
 	}
-	return Reach{Docs: Scopes{k.Name}}
+	return Reach{}
 }
 
 // Setting is a whole value, which is the field that its kind names.
@@ -35,6 +40,8 @@ type Setting struct {
 	Key
 	Matter  Matter
 	FiledIn string
+	Cap     int64   // or pool.NoLimit
+	Prices  []Price // in order
 }
 
 // SettingChange is a Setting in its place among the others of its key.
@@ -44,7 +51,7 @@ type SettingChange struct {
 	Replaces []uint64
 }
 
-// settings are the matters and the filings. A firm may have 100,000 matters, so this keeps only their terms. Titles stay on the disk.
+// settings are the matters, the filings, the caps and the prices. A firm may have 100,000 matters, so this keeps only their terms. Titles stay on the disk.
 type settings struct {
 	blocks  []*[mattersPerBlock]matter // which never move
 	numbers map[string]uint32          // of the matters
@@ -53,6 +60,7 @@ type settings struct {
 	everOn   *[memberBuckets][]uint32
 	filings  map[string]latest.Values[string]
 	replaced latest.Replaced
+	spending
 }
 
 const mattersPerBlock, memberBuckets = 256, 4096
@@ -74,6 +82,9 @@ func (t *Table) ApplySetting(c SettingChange) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.settings.apply(c)
+	if c.Kind == OfCap {
+		t.bindCap(strings.Clone(c.Name))
+	}
 }
 
 // ReplaceSettings puts some changes in the place of all that were applied, in one step. It does nothing if one cannot be had.
@@ -87,7 +98,13 @@ func (t *Table) ReplaceSettings(changes iter.Seq2[SettingChange, error]) error {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	old := t.settings.caps
 	t.settings = next
+	for _, caps := range [...]map[string]latest.Values[int64]{old, next.caps} {
+		for id := range caps {
+			t.bindCap(id)
+		}
+	}
 	return nil
 }
 
@@ -102,6 +119,8 @@ func (s *settings) apply(c SettingChange) {
 		s.filings[strings.Clone(c.Name)] = s.filings[c.Name].With(value, c.Replaces, s.replaced)
 	case OfMatter:
 		s.applyToMatter(c)
+	case OfCap, OfPrices:
+		s.spending.apply(c, s.replaced)
 	}
 }
 
@@ -137,8 +156,13 @@ func (s *settings) valuesOf(matter string) latest.Values[terms] {
 func (t *Table) Standing(key Key) latest.Changes {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	if key.Kind == OfFiling {
+	switch key.Kind {
+	case OfFiling:
 		return t.settings.filings[key.Name].Changes()
+	case OfCap:
+		return t.settings.caps[key.Name].Changes()
+	case OfPrices:
+		return t.settings.prices[key.Name].Changes()
 	}
 	return t.settings.valuesOf(key.Name).Changes()
 }

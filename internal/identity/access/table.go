@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/identity/auth"
 )
 
@@ -20,6 +21,7 @@ type Table struct {
 	wallsBy  map[string]int // their weight, likewise
 	proposed *Table         // or nil; it never changes
 	settings settings
+	bound    *pool.Caps // or nil
 }
 
 // SetProposed replaces the walls, and the ends of shares, that are enforced though they may yet be withdrawn. They are not listed.

@@ -81,11 +81,13 @@ func (cs Changes) Next() (replaces []uint64, depth uint32) {
 }
 
 // Version is the same at all nodes that have the same changes. It is "0" before the first.
-func (cs Changes) Version() string {
-	var version uint64
+func (cs Changes) Version() string { return strconv.FormatUint(cs.Digest(), 36) }
+
+// Digest is the Version, as a number.
+func (cs Changes) Digest() (digest uint64) {
 	tags, _ := cs.Next()
 	for _, tag := range tags {
-		version ^= tag
+		digest ^= tag
 	}
-	return strconv.FormatUint(version, 36)
+	return digest
 }

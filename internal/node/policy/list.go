@@ -35,6 +35,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/identity/access"
 	"quillmesh.dev/quillmesh/internal/identity/auth"
 	"quillmesh.dev/quillmesh/internal/kv"
@@ -83,6 +84,8 @@ type Config struct {
 	Cluster func() Cluster
 	// DropSilent asks this node's replicas to drop the sites that are not clear. It lasts for a moment.
 	DropSilent func()
+	// Caps, unless it is nil, is told of each change of a cap before any other node hears that this one has it.
+	Caps *pool.Caps
 }
 
 // Enforcer refuses revoked credentials. An [*auth.Verifier] is one.
@@ -164,6 +167,7 @@ func newList(config Config) *List {
 // Open reads what is on disk. Call Run next.
 func Open(config Config) (*List, error) {
 	l := newList(config)
+	l.access.BindCaps(config.Caps)
 	err := config.Disk.Scan(keyPrefix, kv.After(keyPrefix), func(_, value []byte) bool {
 		r, err := decodeRecord(value)
 		if err != nil {

@@ -4,6 +4,7 @@ import (
 	"time"
 	"unsafe"
 
+	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/identity/access"
 	"quillmesh.dev/quillmesh/internal/identity/auth"
 	"quillmesh.dev/quillmesh/internal/wire"
@@ -23,7 +24,8 @@ func isSetting(encoded []byte) bool { return len(encoded) > 0 && encoded[0] == s
 // encodeValue gives all of a setting that its request chose.
 func encodeValue(s access.Setting) wire.Writer {
 	var w, value wire.Writer
-	if m := s.Matter; s.Kind == access.OfMatter {
+	switch m := s.Matter; s.Kind {
+	case access.OfMatter:
 		value.Text(m.Title)
 		value.Text(m.Client)
 		value.Bool(m.Restricted)
@@ -35,7 +37,16 @@ func encodeValue(s access.Setting) wire.Writer {
 			value.Text(member.Group)
 			value.Text(string(member.Role))
 		}
-	} else {
+	case access.OfCap:
+		value.Int(s.Cap)
+	case access.OfPrices:
+		value.Count(len(s.Prices))
+		for _, p := range s.Prices {
+			for _, number := range [...]int64{p.FromMS, p.Input, p.CacheRead, p.CacheWrite, p.Output} {
+				value.Int(number)
+			}
+		}
+	default:
 		value.Text(s.FiledIn)
 	}
 	w.Byte(settingPrefix)
@@ -97,6 +108,13 @@ func decodeSetting(r record) (record, error) {
 		c.Matter = value.matter()
 	case access.OfFiling:
 		c.FiledIn = value.text()
+	case access.OfCap:
+		c.Cap = max(value.Int(), pool.NoLimit)
+	case access.OfPrices:
+		for range value.Count() {
+			from := value.Int()
+			c.Prices = append(c.Prices, access.Price{FromMS: from, Counts: pool.Counts{Input: value.Int(), CacheRead: value.Int(), CacheWrite: value.Int(), Output: value.Int()}})
+		}
 	}
 	c.ID, c.Tag, c.Depth = r.checksum(), in.Fixed64(), uint32(in.Below(1<<32))
 	for range in.Count() {

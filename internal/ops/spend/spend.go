@@ -31,15 +31,17 @@ func (k Key) compare(o Key) int {
 		strings.Compare(k.Matter, o.Matter), strings.Compare(k.For, o.For))
 }
 
-// Row is the sum of one day's charges with the same Key.
+// Row is the sum of one day's charges, or one month's, with the same Key.
 type Row struct {
-	Day time.Time `json:"day"`
+	Day time.Time `json:"day,omitzero" jsonschema:"absent in a month's rows"`
 	Key
 	Tokens   int64 `json:"tokens"`
 	Charges  int64 `json:"charges" jsonschema:"how many rows of the ledger this adds up"`
 	Measured int64 `json:"measured" jsonschema:"the tokens that the gateway charged for model calls"`
 	Declared int64 `json:"declared" jsonschema:"the rest of the tokens, for which there is only an agent's word"`
 	Split
+	Cost     int64 `json:"cost" jsonschema:"in millionths of the firm's currency: the sum of the charges' costs"`
+	Unpriced int64 `json:"unpriced" jsonschema:"the tokens that have no cost, for want of a price or a usage"`
 }
 
 // Split is the tokens of model calls, by kind.
@@ -63,8 +65,8 @@ func (s Split) plus(o Split) Split {
 // Columns are the heading of a CSV file.
 var Columns = []string{"day", "doc", "agent", "model", "tokens", "charges", "measured", "declared"}
 
-// BillColumns are the heading of one that is about matters, or whom calls were for. Programs may count on the other's width.
-var BillColumns = append(slices.Clip(Columns), "input", "cache_read", "cache_write", "output", "unknown", "matter", "for")
+// BillColumns are the heading of one that is about a month, matters, or whom calls were for. Programs may count on the other's width.
+var BillColumns = append(slices.Clip(Columns), "input", "cache_read", "cache_write", "output", "unknown", "matter", "for", "cost", "unpriced")
 
 // formula finds the start of one in a cell, or after a character at which some spreadsheets split a cell.
 var formula = regexp.MustCompile(`(^|[;,\t\r\n])([ "]*[-=+@])`)
@@ -74,11 +76,14 @@ func (r Row) Cells() []string { return r.BillCells()[:len(Columns)] }
 
 // BillCells are its line under BillColumns. A spreadsheet takes none of them for a formula, though agents choose some.
 func (r Row) BillCells() []string {
-	cells := []string{r.Day.Format(time.RFC3339Nano), r.Doc, r.Agent, r.Model}
+	cells := []string{"", r.Doc, r.Agent, r.Model}
+	if !r.Day.IsZero() {
+		cells[0] = r.Day.Format(time.RFC3339Nano)
+	}
 	for _, count := range []int64{r.Tokens, r.Charges, r.Measured, r.Declared, r.Input, r.CacheRead, r.CacheWrite, r.Output, r.Unknown} {
 		cells = append(cells, strconv.FormatInt(count, 10))
 	}
-	cells = append(cells, r.Matter, r.For)
+	cells = append(cells, r.Matter, r.For, strconv.FormatInt(r.Cost, 10), strconv.FormatInt(r.Unpriced, 10))
 	for i, cell := range cells {
 		cells[i] = formula.ReplaceAllString(cell, "$1'$2")
 		if strings.IndexAny(cell, "\t\r") == 0 {
@@ -93,10 +98,21 @@ type Charges struct {
 	Tokens, Count int64
 	AreMeasured   bool // by the gateway
 	Counts        pool.Counts
+	Money         pool.Money
 }
 
 // Ledger visits one day's charges. If the rows are by document, it need visit only those of docs.
 type Ledger func(day time.Time, docs *Documents, visit func(Key, Charges)) error
+
+// over visits the charges of all the days, whichever is asked for.
+func (l Ledger) over(days []time.Time) Ledger {
+	return func(_ time.Time, docs *Documents, visit func(Key, Charges)) (err error) {
+		for i := 0; i < len(days) && err == nil; i++ {
+			err = l(days[i], docs, visit)
+		}
+		return err
+	}
+}
 
 // pageDocuments is enough to fill the largest page of a list. A page covers up to twice as many.
 const pageDocuments = 1002
@@ -164,6 +180,7 @@ func (g Grouping) of(key Key) (grouped Key) {
 // Query asks for a page of rows.
 type Query struct {
 	Days   []time.Time // in order
+	AsOne  bool        // the days are added up together, in rows that have none
 	By     Grouping
 	After  string // the next of the page before
 	Limit  int
@@ -184,7 +201,11 @@ func (q Query) Page(ledger Ledger) (Page, error) {
 		return Page{}, err
 	}
 	var rows []Row
-	for i, day := range q.Days {
+	days := q.Days
+	if q.AsOne {
+		days, ledger = []time.Time{{}}, ledger.over(q.Days)
+	}
+	for i, day := range days {
 		if day.Before(after.Day) {
 			continue
 		}
@@ -195,7 +216,7 @@ func (q Query) Page(ledger Ledger) (Page, error) {
 		}
 		err := ledger(day, &docs, func(key Key, charges Charges) {
 			key = q.By.of(key)
-			if day.After(after.Day) || key.compare(after.Key) > 0 {
+			if q.After == "" || day.After(after.Day) || key.compare(after.Key) > 0 {
 				sums.add(day, key, charges)
 			}
 		})
@@ -210,7 +231,7 @@ func (q Query) Page(ledger Ledger) (Page, error) {
 		if last != nil {
 			return Page{rows, cursorAt(Row{Day: day, Key: Key{Doc: last.Doc + "\x00"}})}, nil // After all of that document's rows.
 		}
-		if i+1 < len(q.Days) && q.Within != 0 && time.Since(began) > q.Within {
+		if i+1 < len(days) && q.Within != 0 && time.Since(began) > q.Within {
 			return Page{rows, cursorAt(Row{Day: day.Add(time.Nanosecond)})}, nil // After all of this day's rows, and before the next day's.
 		}
 	}
@@ -236,6 +257,9 @@ func (q Query) Merge(pages []Page) (merged Page, _ error) {
 	slices.SortFunc(rows, inOrder)
 	for _, row := range rows {
 		row.Unknown = row.Measured - row.Input - row.CacheRead - row.CacheWrite - row.Output // A node of release 0.3 sends no Split.
+		if row.Unknown+row.Declared > row.Unpriced {                                         // Nor what is unpriced.
+			row.Unpriced = row.Tokens
+		}
 		n := len(merged.Rows)
 		switch {
 		case merged.Next != "" && inOrder(row, last) > 0:
@@ -254,7 +278,8 @@ func (q Query) Merge(pages []Page) (merged Page, _ error) {
 func inOrder(a, b Row) int { return cmp.Or(a.Day.Compare(b.Day), a.compare(b.Key)) }
 
 func (r Row) plus(o Row) Row {
-	return Row{r.Day, r.Key, r.Tokens + o.Tokens, r.Charges + o.Charges, r.Measured + o.Measured, r.Declared + o.Declared, r.Split.plus(o.Split)}
+	return Row{r.Day, r.Key, r.Tokens + o.Tokens, r.Charges + o.Charges, r.Measured + o.Measured, r.Declared + o.Declared, r.Split.plus(o.Split),
+		r.Cost + o.Cost, r.Unpriced + o.Unpriced}
 }
 
 // firstRows adds up the rows with the lowest keys, and forgets the others as it goes.
@@ -268,7 +293,7 @@ func (f *firstRows) add(day time.Time, key Key, charges Charges) {
 	if f.highest != nil && key.compare(*f.highest) > 0 {
 		return
 	}
-	row := Row{Day: day, Key: key, Tokens: charges.Tokens, Charges: charges.Count}
+	row := Row{Day: day, Key: key, Tokens: charges.Tokens, Charges: charges.Count, Cost: charges.Money.Cost, Unpriced: charges.Tokens - charges.Money.Priced}
 	if charges.AreMeasured {
 		row.Measured, row.Split = charges.Tokens, SplitOf(charges.Tokens, charges.Counts)
 	} else {

@@ -19,19 +19,23 @@ type chargedDates struct {
 // ChargedDays lists the starts of the days whose ledgers are kept and have rows, earliest first.
 // A neighbour of release 0.3 cannot say, so those that only its shards have are left out.
 func (o *Ops) ChargedDays(ctx context.Context, _ struct{}) (days []time.Time, _ error) {
-	var all chargedDates
-	for _, p := range node.Everywhere(ctx, o.node, methodChargedDates, func(shards placement.Set) dayOf { return dayOf{Shards: shards} }) {
-		if p.Err != nil && !node.IsUnknownCall(p.Err) {
-			return nil, p.Err
-		}
-		all.add(p.Answer)
-	}
+	all, err := o.chargedDates(ctx)
 	for _, date := range all.Dates {
 		if date >= all.KeptFrom {
 			days = append(days, pool.Day(0).On(date).Start(o.node.Period()))
 		}
 	}
-	return days, nil
+	return days, err
+}
+
+func (o *Ops) chargedDates(ctx context.Context) (all chargedDates, _ error) {
+	for _, p := range node.Everywhere(ctx, o.node, methodChargedDates, func(shards placement.Set) dayOf { return dayOf{Shards: shards} }) {
+		if p.Err != nil && !node.IsUnknownCall(p.Err) {
+			return chargedDates{}, p.Err
+		}
+		all.add(p.Answer)
+	}
+	return all, nil
 }
 
 func (o *Ops) chargedDatesHere(ctx context.Context, q dayOf) (all chargedDates, _ error) {

@@ -28,8 +28,10 @@ type SpendQuery struct {
 	Reader *auth.Grant
 }
 
-// IsForBill reports whether the query tells matters apart, or those whom calls were for.
-func (q SpendQuery) IsForBill() bool { return q.By.Matter || q.By.For || q.Only.Matter != "" }
+// IsForBill reports whether the query is for a month, or tells matters apart, or those whom calls were for.
+func (q SpendQuery) IsForBill() bool {
+	return q.AsOne || q.By.Matter || q.By.For || q.Only.Matter != ""
+}
 
 // Row gives the row of the report that some charges belong to, and whether the query wants it.
 func (q SpendQuery) Row(charge Charge, count int64) (key spend.Key, sum spend.Charges, wanted bool) {
@@ -38,7 +40,7 @@ func (q SpendQuery) Row(charge Charge, count int64) (key spend.Key, sum spend.Ch
 		Doc: cmp.Or(q.Only.Doc, key.Doc), Agent: cmp.Or(q.Only.Agent, key.Agent), Model: cmp.Or(q.Only.Model, key.Model),
 		Matter: cmp.Or(q.Only.Matter, key.Matter), For: key.For,
 	}
-	return key, spend.Charges{Tokens: charge.Tokens, Count: count, AreMeasured: charge.Call != "", Counts: charge.Counts}, key == only
+	return key, spend.Charges{Tokens: charge.Tokens, Count: count, AreMeasured: charge.Call != "", Counts: charge.Counts, Money: charge.Money()}, key == only
 }
 
 // SpenderOf names whoever used an ID. With security, that is the name of the only credentials that may
@@ -92,6 +94,7 @@ func (o *Ops) spendHere(ctx context.Context, q spendOf) (spend.Page, error) {
 		}
 		count := func(sum dedup.Sum) error {
 			if key, charges, wanted := q.Row(chargeOf(sum.Charge), sum.Count); wanted && !hidesDoc(key.Doc) && !hidesMatter(key.Matter) {
+				charges.Money = sum.Worth
 				visit(key, charges)
 			}
 			return ctx.Err()

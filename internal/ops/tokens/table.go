@@ -10,6 +10,8 @@ var (
 	PoolOp        = dispatch.Declare(dispatch.Reads, (*Ops).Pool)
 	ChargesOp     = dispatch.Declare(dispatch.Reads, dispatch.NoAnswer((*Ops).Charges)).InOwnTime()
 	SpendOp       = dispatch.Declare(dispatch.Reads, (*Ops).Spend)
+	MonthOp       = dispatch.Declare(dispatch.Reads, (*Ops).Month)
+	CapUseOp      = dispatch.Declare(dispatch.Reads, (*Ops).CapUse)
 	ChargedDaysOp = dispatch.Declare(dispatch.Reads, (*Ops).ChargedDays)
 
 	// ReserveOp holds tokens, as durably as an edit. It counts the holder's other holds and then has its full wait, and a client that hangs up stays counted meanwhile.
@@ -31,5 +33,7 @@ var (
 	methodOverruns     = node.Declare(147, (*Ops).overrunsHere)
 	methodChargedDates = node.Declare(181, (*Ops).chargedDatesHere)
 
+	methodCapUse          = node.Declare(230, (*Ops).capUseHere)
+	methodClosed          = node.Declare(231, (*Ops).closedHere)
 	methodDetailedCharges = node.Declare(68, (*Ops).detailedChargesHere)
 )

@@ -1,0 +1,153 @@
+package api
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"quillmesh.dev/quillmesh/internal/core/pool"
+	"quillmesh.dev/quillmesh/internal/identity/access"
+	"quillmesh.dev/quillmesh/internal/ops/tokens"
+	"quillmesh.dev/quillmesh/internal/problem"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+type capRequest struct {
+	Limit *int64 `json:"limit" jsonschema:"tokens a day; 0 pauses, and null removes the cap"`
+}
+
+type listedCap struct {
+	ID       string    `json:"id" jsonschema:"agent:NAME, matter:ID, or agent:* for each agent with no cap of its own"`
+	Limit    *int64    `json:"limit" jsonschema:"null if there is none"`
+	Day      time.Time `json:"day"`
+	Used     int64     `json:"used" jsonschema:"what is spent or held today; for agent:*, by the agent under it that has used most"`
+	Conflict bool      `json:"conflict,omitzero" jsonschema:"changes have raced, and this is the lowest of them until the next"`
+}
+
+func listedCapOf(state access.CapState, use tokens.CapUse) listedCap {
+	listed := listedCap{state.ID, nil, use.Day.UTC(), use.Used[state.ID], state.Conflict}
+	if state.Limit != tokens.NoLimit {
+		listed.Limit = &state.Limit
+	}
+	return listed
+}
+
+type capAnswer struct {
+	listedCap
+	Stale bool `json:"stale"`
+}
+
+type capsAnswer struct {
+	Caps  []listedCap `json:"caps"`
+	Next  string      `json:"next,omitzero" jsonschema:"the after of the next page; absent on the last"`
+	Stale bool        `json:"stale"`
+}
+
+// maxLabel is the most bytes in the name of a capped agent, or of a priced model.
+const maxLabel = 256
+
+// isLabel is true of more than names to sign in with, since without security an edit's author is whatever it says.
+func isLabel(name string) bool {
+	return name != "" && len(name) <= maxLabel && utf8.ValidString(name) && !strings.ContainsFunc(name, unicode.IsControl)
+}
+
+// capIn checks the ID in a call's path. An agent's name that could never spend is refused, lest a cap on it be thought to bind.
+func (s *server) capIn(c *call) (id string, err error) {
+	id = c.r.PathValue("id")
+	agent, isAgent := strings.CutPrefix(id, pool.AgentPrefix)
+	if matter, isMatter := strings.CutPrefix(id, pool.MatterPrefix); isMatter {
+		err = checkMatterID(matter)
+	} else if !isAgent || !isLabel(agent) || id != pool.EachAgent && strings.ContainsAny(agent, "*/") {
+		err = problem.New(problem.BadRequest, "a cap's ID must be agent:NAME, agent:* or matter:ID, with a name of up to %d bytes that has no * or /", maxLabel)
+	}
+	return id, cmp.Or(err, s.require(wire.Caps))
+}
+
+// checkCapOf lets an agent know of the caps that bind it by name, and a team of its matter's.
+func (c *call) checkCapOf(id string) error {
+	if matter, isMatter := strings.CutPrefix(id, pool.MatterPrefix); isMatter {
+		return c.checkSpendOf(matter)
+	}
+	if id == pool.AgentPrefix+c.who.name() {
+		return nil
+	}
+	return c.checkSpendOf("")
+}
+
+func (s *server) cap(c *call) error {
+	id, err := s.capIn(c)
+	if err != nil {
+		return err
+	}
+	if err := c.checkCapOf(id); err != nil {
+		return err
+	}
+	state := s.policy.Access().Cap(id)
+	use, err := tokens.CapUseOp.Do(&c.req, []string{id})
+	if err != nil {
+		return err
+	}
+	c.setETag(state.Changes.Version())
+	return c.reply(capAnswer{listedCapOf(state, use), c.stale()})
+}
+
+var capsParameters = slices.Concat(listParameters, []parameter{{"prefix", "string", "only those whose IDs begin with this, such as agent:"}, freshParameter})
+
+func (s *server) caps(c *call) error {
+	q := c.query()
+	limit, prefix := q.pageSize(), q.Get("prefix")
+	if err := cmp.Or(q.err, s.require(wire.Caps)); err != nil {
+		return err
+	}
+	rights := s.policy.Access()
+	states := rights.Caps(q.Get("after"), limit+1, func(id string) bool {
+		matter, isMatter := strings.CutPrefix(id, pool.MatterPrefix)
+		return strings.HasPrefix(id, prefix) && !(isMatter && rights.HidesCharge(c.who.grant(), "", matter))
+	})
+	var answer capsAnswer
+	if len(states) > limit {
+		states, answer.Next = states[:limit], states[limit-1].ID
+	}
+	var ids []string
+	for _, state := range states {
+		ids = append(ids, state.ID)
+	}
+	use, err := tokens.CapUseOp.Do(&c.req, ids)
+	if err = cmp.Or(err, c.chargeAnswer(len(ids)*rowBytes)); err != nil {
+		return err
+	}
+	for _, state := range states {
+		answer.Caps = append(answer.Caps, listedCapOf(state, use))
+	}
+	answer.Stale = c.stale()
+	return c.reply(answer)
+}
+
+func (s *server) setCap(c *call) error {
+	var request struct {
+		Limit givenCap `json:"limit"`
+	}
+	if err := s.decode(c, &request); err != nil {
+		return err
+	}
+	if !request.Limit.given {
+		return problem.New(problem.BadRequest, `give limit: {"limit": 0} pauses, and {"limit": null} removes the cap`)
+	}
+	limit, limitErr := request.Limit.checked("limit")
+	id, err := s.capIn(c)
+	if err = cmp.Or(limitErr, err); err != nil {
+		return err
+	}
+	if c.detail = fmt.Sprint(id, ": ", limit); limit == tokens.NoLimit {
+		c.detail = id + ": removed"
+	}
+	outcome, err := c.changePolicySetting(access.Setting{Key: access.Key{Kind: access.OfCap, Name: id}, Cap: limit})
+	if err != nil {
+		return err
+	}
+	return c.replyWaiting(outcome)
+}
