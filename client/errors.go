@@ -37,6 +37,7 @@ type Error struct {
 	Code       string        `json:"code"`
 	Detail     string        `json:"detail"`
 	Matches    []Match       `json:"matches"` // the first places that an Ambiguous quotation matches
+	Cap        string        `json:"cap"`     // the ID of the cap that refused it
 	RetryAfter time.Duration `json:"-"`
 	// Uncertain is true when an earlier attempt at this request got no clear answer, and so may yet
 	// take effect. Send it again under the same ID, rather than redoing it under a new one.

@@ -40,17 +40,9 @@ func (c *Client) Matter(ctx context.Context, id string) (m Matter, etag ETag, er
 }
 
 // Matters lists those that the caller may see: one client's, or all for "".
-func (c *Client) Matters(ctx context.Context, client string) (all Page[Matter], _ error) {
-	for query := setIfAny(numbers(map[string]int{"limit": 1000}), "client", client); ; {
-		var page rest.MattersAnswer
-		if err := c.call(ctx, request{method: http.MethodGet, path: mattersPath, query: query}, &page); err != nil {
-			return Page[Matter]{}, err
-		}
-		all.Items, all.Stale = append(all.Items, page.Matters...), all.Stale || page.Stale
-		if query.Set("after", page.Next); page.Next == "" {
-			return all, nil
-		}
-	}
+func (c *Client) Matters(ctx context.Context, client string) (Page[Matter], error) {
+	query := setIfAny(url.Values{}, "client", client)
+	return allPages(ctx, c, mattersPath, query, func(page rest.MattersAnswer) ([]Matter, string, bool) { return page.Matters, page.Next, page.Stale })
 }
 
 // SetMatter creates a matter, or replaces all its settings. It needs an administrator, and returns the sites that do not have the change yet.

@@ -50,12 +50,13 @@ type SpendQuery struct {
 	Matter            string // its team may ask
 	Day               string // the last day
 	Days              int    // how many, up to that one
+	Month             string // such as "2027-01", in place of those two
 	By                string // some of "doc", "agent", "model", "matter" and "for", with commas between them, or just "day"
 }
 
-// SpendRow is the sum of some of one day's charges.
+// SpendRow is the sum of some of one day's charges, or one month's.
 type SpendRow struct {
-	Day     string `json:"day"`
+	Day     string `json:"day,omitempty"`
 	Doc     string `json:"doc,omitempty"`
 	Agent   string `json:"agent,omitempty"`
 	Model   string `json:"model,omitempty"`
@@ -72,6 +73,9 @@ type SpendRow struct {
 	CacheWrite int64 `json:"cache_write"`
 	Output     int64 `json:"output"`
 	Unknown    int64 `json:"unknown"`
+	// Cost is in millionths of the firm's currency. It leaves out the Unpriced tokens.
+	Cost     int64 `json:"cost"`
+	Unpriced int64 `json:"unpriced"`
 }
 
 func (q SpendQuery) request(more url.Values) request {
@@ -80,7 +84,7 @@ func (q SpendQuery) request(more url.Values) request {
 	if q.Doc != "" {
 		r.path = docPath(q.Doc) + "/spend"
 	}
-	for name, value := range map[string]string{"agent": q.Agent, "model": q.Model, "matter": q.Matter, "day": q.Day, "by": q.By} {
+	for name, value := range map[string]string{"agent": q.Agent, "model": q.Model, "matter": q.Matter, "day": q.Day, "month": q.Month, "by": q.By} {
 		setIfAny(r.query, name, value)
 	}
 	for name := range more {
@@ -90,18 +94,30 @@ func (q SpendQuery) request(more url.Values) request {
 }
 
 // Spend returns every row, in order of day, document, agent and model, with every charge acknowledged anywhere so far.
-func (c *Client) Spend(ctx context.Context, q SpendQuery) (rows []SpendRow, err error) {
-	for after := ""; ; {
+func (c *Client) Spend(ctx context.Context, q SpendQuery) ([]SpendRow, error) {
+	bill, err := c.Bill(ctx, q)
+	return bill.Rows, err
+}
+
+// Bill is a month's rows. Once it is Final, they never change.
+type Bill struct {
+	Rows  []SpendRow `json:"rows"`
+	Final bool       `json:"final"`
+}
+
+// Bill is Spend, for a query that has a Month.
+func (c *Client) Bill(ctx context.Context, q SpendQuery) (Bill, error) {
+	for all, after := (Bill{Final: true}), ""; ; {
 		var page struct {
-			Rows []SpendRow `json:"rows"`
-			Next string     `json:"next"`
+			Bill
+			Next string `json:"next"`
 		}
 		if err := c.call(ctx, q.request(url.Values{"after": {after}}), &page); err != nil {
-			return nil, err
+			return Bill{}, err
 		}
-		rows, after = append(rows, page.Rows...), page.Next
+		all, after = Bill{append(all.Rows, page.Rows...), all.Final && page.Final}, page.Next
 		if after == "" {
-			return rows, nil
+			return all, nil
 		}
 	}
 }

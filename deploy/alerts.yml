@@ -81,12 +81,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Over nine tenths of today's pool is spent or held. See quillmesh pool and quillmesh holds, or raise it with quillmesh limit.
+      - alert: QuillmeshAgentSpendingFast
+        expr: deriv(quillmesh_pool_agent_spent_tokens{agent!=""}[1m]) * 3600 > ignoring (agent) group_left quillmesh_pool_limit_tokens
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: At this rate {{ $labels.agent }} would spend a whole day's pool within an hour. Pause it with quillmesh cap agent:{{ $labels.agent }} 0.
       - alert: QuillmeshNoHeadroom
         expr: rate(quillmesh_http_refusals_total{code="no_headroom"}[2m]) > 0
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: Agents keep being refused for lack of tokens. See quillmesh pool, and the budgets of their documents.
+          summary: Agents keep being refused for lack of tokens. See quillmesh pool, quillmesh cap, and the budgets of their documents.
       - alert: QuillmeshDiskFilling
         expr: quillmesh_disk_free_bytes < 4 * quillmesh_disk_reserve_bytes
         for: 1m

@@ -150,6 +150,20 @@ tests:
           - exp_labels: {instance: troubled, severity: warning}
             exp_annotations:
               summary: Over nine tenths of today's pool is spent or held. See quillmesh pool and quillmesh holds, or raise it with quillmesh limit.
+  # The looping agent would empty the pool in four minutes. The other spends half of it in a working day.
+  - interval: 15s
+    input_series:
+      - {series: 'quillmesh_pool_agent_spent_tokens{agent="looping",instance="troubled"}', values: '0+900000x16'}
+      - {series: 'quillmesh_pool_agent_spent_tokens{agent="busy",instance="troubled"}', values: '0+4000x16'}
+      - {series: 'quillmesh_pool_agent_spent_tokens{instance="troubled"}', values: '0+900000x16'}
+      - {series: 'quillmesh_pool_limit_tokens{instance="troubled"}', values: '15000000x16'}
+    alert_rule_test:
+      - alertname: QuillmeshAgentSpendingFast
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {instance: troubled, severity: critical, agent: looping}
+            exp_annotations:
+              summary: At this rate looping would spend a whole day's pool within an hour. Pause it with quillmesh cap agent:looping 0.
   - interval: 1m
     input_series:
       - {series: 'quillmesh_http_refusals_total{code="no_headroom",instance="well"}', values: '7x20'}
@@ -161,7 +175,7 @@ tests:
         exp_alerts:
           - exp_labels: {instance: troubled, severity: warning, code: no_headroom}
             exp_annotations:
-              summary: Agents keep being refused for lack of tokens. See quillmesh pool, and the budgets of their documents.
+              summary: Agents keep being refused for lack of tokens. See quillmesh pool, quillmesh cap, and the budgets of their documents.
   - interval: 1m
     input_series:
       - {series: 'quillmesh_disk_free_bytes{instance="well"}', values: '500x20'}

@@ -55,6 +55,7 @@ type BatchAnswer struct {
 		Title      string   `json:"title,omitzero"`
 		Code       string   `json:"code,omitzero"`
 		Detail     string   `json:"detail,omitzero"`
+		Cap        string   `json:"cap,omitzero"`
 		RetryAfter int      `json:"retry_after,omitzero"` // in seconds, where an edit alone would have had the header Retry-After
 	} `json:"results"` // one for each edit, in the same order
 }
@@ -103,6 +104,25 @@ type BudgetLimits struct {
 	AgentLimit *int64 `json:"agent_limit,omitzero"` // each agent's tokens a day in this document; no cap if null or absent
 }
 
+type CapAnswer struct {
+	ID       string    `json:"id"`    // agent:NAME, matter:ID, or agent:* for each agent with no cap of its own
+	Limit    int64     `json:"limit"` // null if there is none
+	Day      time.Time `json:"day,omitzero"`
+	Used     int64     `json:"used"`              // what is spent or held today; for agent:*, by the agent under it that has used most
+	Conflict bool      `json:"conflict,omitzero"` // changes have raced, and this is the lowest of them until the next
+	Stale    bool      `json:"stale"`
+}
+
+type CapRequest struct {
+	Limit int64 `json:"limit"` // tokens a day; 0 pauses, and null removes the cap
+}
+
+type CapsAnswer struct {
+	Caps  []ListedCap `json:"caps"`
+	Next  string      `json:"next,omitzero"` // the after of the next page; absent on the last
+	Stale bool        `json:"stale"`
+}
+
 type CatchUpAnswer struct {
 	Version    string  `json:"version"`
 	Others     []Patch `json:"others"`      // first: every deletion from the text at since, and everyone else's inserts
@@ -144,6 +164,7 @@ type ChargeAnswer struct {
 	CacheWrite int64     `json:"cache_write,omitzero"`
 	Output     int64     `json:"output,omitzero"`
 	Unknown    int64     `json:"unknown,omitzero"` // charged without a usage from the provider
+	Cost       *int64    `json:"cost,omitzero"`    // in millionths of the firm's currency, at the price when the call began; absent without a price or a usage
 }
 
 type ClauseAnswer struct {
@@ -514,6 +535,14 @@ type ListView struct {
 	Labels []string `json:"labels"`
 }
 
+type ListedCap struct {
+	ID       string    `json:"id"`    // agent:NAME, matter:ID, or agent:* for each agent with no cap of its own
+	Limit    int64     `json:"limit"` // null if there is none
+	Day      time.Time `json:"day,omitzero"`
+	Used     int64     `json:"used"`              // what is spent or held today; for agent:*, by the agent under it that has used most
+	Conflict bool      `json:"conflict,omitzero"` // changes have raced, and this is the lowest of them until the next
+}
+
 type ListedCredential struct {
 	ID       string    `json:"id"`
 	Name     string    `json:"name"`
@@ -643,6 +672,12 @@ type MemoryStatus struct {
 	Shares           []MemoryShare `json:"shares"`
 	LeastBudgetBytes int64         `json:"least_budget_bytes"`
 	Warning          string        `json:"warning,omitzero"`
+}
+
+type ModelPrices struct {
+	Model    string  `json:"model"`
+	Prices   []Price `json:"prices"`            // earliest first
+	Conflict bool    `json:"conflict,omitzero"` // changes have raced, and the higher rates hold until the next
 }
 
 type NameRequest struct {
@@ -822,6 +857,31 @@ type PreviewAnswer struct {
 	Warning  string `json:"warning,omitzero"`  // for a person to read before the next turn is sent
 }
 
+type Price struct {
+	From       time.Time `json:"from"`        // it holds for calls that begin from then, until the next price's
+	Input      int64     `json:"input"`       // whole millionths of the firm's currency for a million tokens, as are the next three
+	CacheRead  int64     `json:"cache_read"`  // that of input, if it is left out
+	CacheWrite int64     `json:"cache_write"` // likewise
+	Output     int64     `json:"output"`
+}
+
+type PriceListAnswer struct {
+	Models []ModelPrices `json:"models"`
+	Next   string        `json:"next,omitzero"` // the after of the next page; absent on the last
+	Stale  bool          `json:"stale"`
+}
+
+type PricesAnswer struct {
+	Model    string  `json:"model"`
+	Prices   []Price `json:"prices"`            // earliest first
+	Conflict bool    `json:"conflict,omitzero"` // changes have raced, and the higher rates hold until the next
+	Stale    bool    `json:"stale"`
+}
+
+type PricesRequest struct {
+	Prices []Price `json:"prices"` // all of the model's prices; none leaves its calls unpriced
+}
+
 type PrintedMargin struct {
 	Left      []PrintedRun `json:"left"`
 	Centre    []PrintedRun `json:"centre"`
@@ -865,6 +925,7 @@ type ProblemAnswer struct {
 	Status  int     `json:"status"`
 	Code    string  `json:"code"`
 	Detail  string  `json:"detail"`
+	Cap     string  `json:"cap,omitzero"`     // the ID of the cap that refused it
 	Matches []Match `json:"matches,omitzero"` // the first places that an ambiguous quotation matches
 }
 
@@ -1211,13 +1272,14 @@ type SliceRun struct {
 
 type SpendAnswer struct {
 	Rows  []SpendRow  `json:"rows"`
-	Next  string      `json:"next,omitzero"` // the after of the next page; absent on the last
-	Days  []time.Time `json:"days"`          // the days that were asked for, including those on which nothing was spent
+	Next  string      `json:"next,omitzero"`  // the after of the next page; absent on the last
+	Days  []time.Time `json:"days"`           // the days that were asked for, including those on which nothing was spent; of a month, those that have charges
+	Final *bool       `json:"final,omitzero"` // only of a month: it is over, its calls are all charged, and its rows will never change
 	Stale bool        `json:"stale"`
 }
 
 type SpendRow struct {
-	Day        time.Time `json:"day"`
+	Day        time.Time `json:"day,omitzero"` // absent in a month's rows
 	Doc        string    `json:"doc,omitzero"`
 	Agent      string    `json:"agent,omitzero"`
 	Model      string    `json:"model,omitzero"`  // absent for tokens that an agent declared
@@ -1230,8 +1292,10 @@ type SpendRow struct {
 	Input      int64     `json:"input"`    // a model's input, without what was cached
 	CacheRead  int64     `json:"cache_read"`
 	CacheWrite int64     `json:"cache_write"`
-	Output     int64     `json:"output"`  // with the model's reasoning
-	Unknown    int64     `json:"unknown"` // charged for a model call without a usage from its provider
+	Output     int64     `json:"output"`   // with the model's reasoning
+	Unknown    int64     `json:"unknown"`  // charged for a model call without a usage from its provider
+	Cost       int64     `json:"cost"`     // in millionths of the firm's currency: the sum of the charges' costs
+	Unpriced   int64     `json:"unpriced"` // the tokens that have no cost, for want of a price or a usage
 }
 
 type Spender struct {

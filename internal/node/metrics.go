@@ -132,3 +132,10 @@ func one(b bool) float64 {
 	}
 	return 0
 }
+
+// SpentToday is what this site's shards last reported. It asks none of them.
+func (n *Runtime) SpentToday() (day time.Time, tokens int64, known bool) {
+	today := n.clock.Today()
+	totals, known := n.board.Totals(today)
+	return today.Start(n.Period()), totals.Spent, known
+}

@@ -26,8 +26,8 @@ test("the spend page shows what each document, agent and model has cost", async 
 
   const page = await browser.newPage();
   const rows = async (first: string) => {
-    await page.locator("tbody td", { hasText: first }).waitFor();
-    return page.locator("tbody td").allTextContents();
+    await page.locator(".spend > table tbody td", { hasText: first }).waitFor();
+    return page.locator(".spend > table tbody td").allTextContents();
   };
   await page.goto(`${url}/spend`);
   assert.deepEqual(await rows("lease"), ["lease", total]);
@@ -41,4 +41,63 @@ test("the spend page shows what each document, agent and model has cost", async 
 
   const [download] = await Promise.all([page.waitForEvent("download"), page.getByText("Download CSV").click()]);
   assert.match(readFileSync(await download.path(), "utf8"), new RegExp(`,lease,drafter,<b>small</b>,${tokens},1,${tokens},0\n`));
+
+  await t.test("one click pauses an agent, and another gives it back its cap", async () => {
+    await page.goto(`${url}/spend`);
+    const row = page.locator(".caps tr", { hasText: "checker" });
+    await page.getByLabel("Limit checker").click();
+    await page.getByLabel("Tokens a day").fill("1300");
+    await page.getByRole("button", { name: "Save" }).click();
+    await row.getByText("1,300").waitFor();
+    await page.getByLabel("Pause checker").click();
+    await row.getByText("Paused").waitFor();
+    await assert.rejects(edit("checker:2", version, { tokens: 1 }), { code: "no_headroom", cap: "agent:checker" });
+    await page.getByLabel("Resume checker").click();
+    await row.getByText("1,300").waitFor();
+    await assert.rejects(edit("checker:2", version, { tokens: 101 }), { cap: "agent:checker" });
+    await edit("checker:2", version, { tokens: 100 });
+  });
+
+  await t.test("the bill has each matter's cost", async () => {
+    const rate = 2_000_000_000;
+    await client.setPrices("large", [{ from: "2020-01-01T00:00:00Z", input: rate, cache_read: rate, cache_write: rate, output: rate }]);
+    const { version: base } = await client.create("acme.deed");
+    const call = await fetch(`${url}/v1/docs/acme.deed/anthropic/v1/messages`, {
+      method: "POST",
+      headers: { "X-Api-Key": "drafter" },
+      body: JSON.stringify({ model: "large", max_tokens: 50, messages: [{ role: "user", content: "The Tenant shall pay." }] }),
+    });
+    const body = { id: "drafter:2", base, patches: [{ at: 0, insert: "x" }], reservation: call.headers.get("Quillmesh-Reservation") };
+    const paid = await client.call<{ tokens: number; day: string }>("/v1/docs/acme.deed/edits", { method: "POST", body });
+    await page.goto(`${url}/spend`);
+    await page.getByLabel("Month").fill(paid.day.slice(0, 7));
+    const row = page.locator(".bill tr", { hasText: "acme" });
+    await row.waitFor();
+    const [name, count, unpriced, cost] = await row.locator("td").allTextContents();
+    assert.deepEqual([name, count, unpriced, Number(cost)], ["acme", String(paid.tokens), "0", (paid.tokens * 2) / 1000]);
+    const [bill] = await Promise.all([page.waitForEvent("download"), page.getByText("Download the bill").click()]);
+    assert.match(readFileSync(await bill.path(), "utf8"), new RegExp(`,acme,,${paid.tokens * 2000},0\n`));
+    await page.screenshot({ path: "/tmp/caps/shot.png", fullPage: true });
+  });
+
+  await t.test("By author clears an agent's suggestions and comments, and nothing of a person's", async () => {
+    const { version: empty } = await client.create("noisy");
+    const { version: base } = await client.edit("noisy", { base: empty, patches: [{ at: 0, insert: "Pay the rent in 30 days." }] });
+    const post = (path: string, body: object) => client.call(`/v1/docs/noisy/${path}`, { method: "POST", body: { base, ...body } });
+    await post("replace", { id: "bot:1", author: "bot", tokens: 5, old: "30", new: "60", mode: "suggest" });
+    await post("comments", { id: "bot:2", author: "bot", agent: true, from: 0, to: 3, text: "Alone." });
+    await post("comments", { id: "ann:1", author: "ann", from: 4, to: 7, text: "Which?" });
+    await post("comments", { id: "bot:3", author: "bot", agent: true, base: undefined, reply_to: "ann:1", text: "That." });
+    await page.goto(`${url}/d/noisy`);
+    await page.getByRole("button", { name: "By author" }).click();
+    await page.locator(".by-author li", { hasText: "1 pending, 2 comments" }).getByText("Clear all").click();
+    await page.getByText("3 cleared. No suggestions").waitFor();
+    const { comments } = await client.call<{ comments: { id: string; replies: [] }[] }>("/v1/docs/noisy/comments", {
+      query: { fresh: true },
+    });
+    assert.deepEqual(
+      comments.map(({ id, replies }) => [id, replies]),
+      [["ann:1", []]],
+    );
+  });
 });

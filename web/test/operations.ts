@@ -35,6 +35,8 @@ const operations: Record<string, () => Promise<unknown>> = {
   setLimit: () => client.changeSetting("/v1/pool/limit", { method: "PUT", body: { limit: 16_000_000 } }),
   setRetention: () => client.changeSetting("/v1/admin/retention", { method: "PUT", body: { seconds: 86_400_000 } }),
   setMatter: () => client.setMatter(doc, { title: "Lease" }),
+  setCap: () => client.setCap(`matter:${doc}`, 500),
+  setPrices: () => client.setPrices(doc, [{ from: "2027-01-01T00:00:00Z", input: 0, cache_read: 0, cache_write: 0, output: 15_000_000 }]),
   refile: () => client.refile(doc, doc),
   share: () => client.share(doc, { id: "s", name: "ann", role: "reader" }),
   unshare: () => client.unshare(doc, "s"),

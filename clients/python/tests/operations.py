@@ -21,6 +21,10 @@ OPERATIONS: dict[str, Callable[[Client], object]] = {
     "reserve": lambda c: c.reserve(DOC, tokens=7, ttl_ms=600_000),
     "release": lambda c: c.release(DOC, SCENE["reservation"]),
     "setMatter": lambda c: c.set_matter(DOC, {"title": "Lease"}),
+    "setCap": lambda c: c.set_cap(f"matter:{DOC}", 500),
+    "setPrices": lambda c: c.set_prices(
+        DOC, [{"from": "2027-01-01T00:00:00Z", "input": 0, "cache_read": 0, "cache_write": 0, "output": 15_000_000}]
+    ),
     "refile": lambda c: c.refile(DOC, DOC),
     "read": lambda c: c.read(DOC),
     "outline": lambda c: c.outline(DOC),

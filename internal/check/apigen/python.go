@@ -13,7 +13,7 @@ import (
 var pythonOperations = []string{
 	"me", "pool", "listDocuments", "createDocument", "read", "outline", "search", "readClause", "edit", "replace", "reserve", "release",
 	"listSuggestions", "accept", "reject", "listConflicts", "listComments", "comment", "resolve", "listHistory", "listToCheck",
-	"listMatters", "matter", "filing", "events", "seen", "setSeen",
+	"spend", "listCaps", "listPrices", "prices", "listMatters", "matter", "filing", "events", "seen", "setSeen",
 }
 
 func (api description) python() []byte {

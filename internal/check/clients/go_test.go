@@ -73,6 +73,14 @@ func goCalls(ctx context.Context, c *client.Client, f facts) map[string]func() e
 		"liftLegalHold":  func() error { return c.LiftLegalHold(ctx, doc) },
 		"setLimit":       func() error { return c.SetLimit(ctx, 16_000_000) },
 		"setRetention":   func() error { return c.SetRetention(ctx, 1000*24*time.Hour) },
+		"setCap": func() error {
+			_, err := c.SetCap(ctx, "matter:"+doc, new(int64(500)))
+			return err
+		},
+		"setPrices": func() error {
+			_, err := c.SetPrices(ctx, doc, []client.Price{{From: time.Unix(0, 0), Output: 15_000_000}})
+			return err
+		},
 		"setMatter": func() error {
 			_, err := c.SetMatter(ctx, doc, client.MatterSettings{Title: "Lease"})
 			return err

@@ -98,6 +98,8 @@ var commands = map[string]string{
 	"liftLegalHold":  "legal-hold $name --lift",
 	"setLimit":       "limit 16000000",
 	"setRetention":   "retention 1000d",
+	"setCap":         "cap matter:$name 500",
+	"setPrices":      "price $name --input 3 --output 15",
 	"setMatter":      "matter $name --title Lease",
 	"refile":         "refile $name $name",
 	"share":          "share $name --name ann",
@@ -139,7 +141,7 @@ var tools = map[string]string{
 
 func agentsTools(t *testing.T) driver {
 	binary := labtest.Binary(t)
-	return driver{has: slices.Collect(maps.Keys(tools)), lacks: notForAgents + "createDocument resolve edit accept reject setMatter refile", run: func(s *scene, operations ...string) error {
+	return driver{has: slices.Collect(maps.Keys(tools)), lacks: notForAgents + "createDocument resolve edit accept reject setMatter refile setCap setPrices", run: func(s *scene, operations ...string) error {
 		session, err := sdk.NewClient(&sdk.Implementation{Name: "agent"}, nil).Connect(s.Context(), &sdk.CommandTransport{Command: s.program(binary, "mcp")}, nil)
 		s.must(err)
 		defer session.Close()

@@ -79,6 +79,9 @@ var writes = map[string]write{
 	"setLimit":       {after: usualLimit, shownBy: "/v1/pool/limit?fresh=true", shownAs: "16000000", undoneBy: usualLimit},
 	"setRetention":   {after: usualRetention, shownBy: "/v1/admin/retention?fresh=true", shownAs: "86400000", undoneBy: usualRetention},
 
+	"setCap":    {shownBy: "/v1/pool/caps/matter:$name?fresh=true", shownAs: `"limit":500`, undoneBy: []string{`PUT /v1/pool/caps/matter:$name {"limit":100}`}},
+	"setPrices": {shownBy: "/v1/pool/prices/$name?fresh=true", shownAs: `"output":15000000`, undoneBy: []string{`PUT /v1/pool/prices/$name {"prices":[]}`}},
+
 	"setMatter": {shownBy: "/v1/matters/$name?fresh=true", shownAs: "Lease", undoneBy: []string{`PUT /v1/matters/$name {"title":"Sale"}`}},
 	"refile": {
 		after:   []string{`PUT /v1/matters/$name {"title":"Lease"}`, `PUT /v1/matters/$name-other {"title":"Sale"}`},

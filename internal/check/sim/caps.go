@@ -24,9 +24,9 @@ type capping struct {
 type CapCoverage struct{ TightAgents, TightMatters, SpentAll, SpentAllInAPair int }
 
 type capChange struct {
-	id          string
-	limit       int64
-	asked, done time.Duration // done is when every process had it, or 0
+	id    string
+	limit int64
+	done  time.Duration // when every process had it, or 0
 }
 
 var capIDs = []string{"agent:w", pool.EachAgent, "matter:m", "matter:n"}
@@ -57,8 +57,9 @@ func docOfMatter(matter string, shard mesh.Shard) string {
 
 func (w *World) changeCap(id string, limit int64) {
 	if p := w.sites[w.anySite()].process; p != nil {
+		limit = max(limit, pool.NoLimit)
 		w.tracef("%s caps %s at %d", p.name(), id, limit)
-		w.capChanges = append(w.capChanges, &capChange{id: id, limit: max(limit, pool.NoLimit), asked: w.now})
+		w.capChanges = append(w.capChanges, &capChange{id: id, limit: limit})
 		p.hearCaps(len(w.capChanges))
 	}
 }

@@ -20,12 +20,12 @@ func checkSumsBySpender(t *testing.T, l *Ledger) (visited int) {
 	rows, sums := map[Charge]total{}, map[Charge]total{}
 	l.Each(func(c Charge) error {
 		alike := c.Alike().InAnyDocument()
-		rows[alike] = rows[alike].plus(total{c.Tokens, 1, c.Counts})
+		rows[alike] = rows[alike].plus(total{c.Tokens, 1, c.Counts, c.Money()})
 		return nil
 	})
 	err := l.SumsBySpender(func(s Sum) error {
 		alike := s.Alike().InAnyDocument()
-		sums[alike], visited = sums[alike].plus(total{s.Tokens, s.Count, s.Counts}), visited+1
+		sums[alike], visited = sums[alike].plus(total{s.Tokens, s.Count, s.Counts, s.Worth}), visited+1
 		return nil
 	})
 	if err != nil || !maps.Equal(rows, sums) {

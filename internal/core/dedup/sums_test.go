@@ -17,11 +17,11 @@ func checkSums(t *testing.T, l *Ledger) (visited int) {
 	t.Helper()
 	rows, sums := map[Charge]total{}, map[Charge]total{}
 	l.Each(func(c Charge) error {
-		rows[c.Alike()] = rows[c.Alike()].plus(total{c.Tokens, 1, c.Counts})
+		rows[c.Alike()] = rows[c.Alike()].plus(total{c.Tokens, 1, c.Counts, c.Money()})
 		return nil
 	})
 	err := l.Sums(Documents{}, func(s Sum) error {
-		sums[s.Alike()], visited = sums[s.Alike()].plus(total{s.Tokens, s.Count, s.Counts}), visited+1
+		sums[s.Alike()], visited = sums[s.Alike()].plus(total{s.Tokens, s.Count, s.Counts, s.Worth}), visited+1
 		return nil
 	})
 	if err == ErrOvertaken && visited == 0 {

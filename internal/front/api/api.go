@@ -10,8 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"quillmesh.dev/quillmesh/internal/front/conns"
 	"quillmesh.dev/quillmesh/internal/front/express"
 	"quillmesh.dev/quillmesh/internal/front/gateway"
@@ -108,7 +106,7 @@ func assemble(ctx context.Context, n Node, table *dispatch.Table, debts gateway.
 	s.docLists, s.keeper = slots.NewPerCaller(1), versions.NewKeeper(s.bodies)
 	s.gateway = gateway.New(ctx, n.Site()+"/"+n.Name(), debts, n.Answers(), options.Providers)
 	s.audit = n.Audit()
-	s.metricsPages = newMetricsPages(prometheus.DefaultGatherer)
+	s.metricsPages = newMetricsPages(s.gatherer())
 	s.members = &recent[[]member]{find: s.findMembers}
 	s.description = sync.OnceValues(s.encodeDescription)
 	s.mux = s.newMux()

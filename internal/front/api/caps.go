@@ -23,7 +23,7 @@ type capRequest struct {
 type listedCap struct {
 	ID       string    `json:"id" jsonschema:"agent:NAME, matter:ID, or agent:* for each agent with no cap of its own"`
 	Limit    *int64    `json:"limit" jsonschema:"null if there is none"`
-	Day      time.Time `json:"day"`
+	Day      time.Time `json:"day,omitzero"`
 	Used     int64     `json:"used" jsonschema:"what is spent or held today; for agent:*, by the agent under it that has used most"`
 	Conflict bool      `json:"conflict,omitzero" jsonschema:"changes have raced, and this is the lowest of them until the next"`
 }
@@ -86,14 +86,18 @@ func (s *server) cap(c *call) error {
 	if err := c.checkCapOf(id); err != nil {
 		return err
 	}
-	state := s.policy.Access().Cap(id)
-	use, err := tokens.CapUseOp.Do(&c.req, []string{id})
-	if err != nil {
+	q, state, use := c.query(), s.policy.Access().Cap(id), tokens.CapUse{}
+	if !q.Has("used") || q.flag("used") {
+		use, err = tokens.CapUseOp.Do(&c.req, []string{id})
+	}
+	if err = cmp.Or(q.err, err); err != nil {
 		return err
 	}
 	c.setETag(state.Changes.Version())
 	return c.reply(capAnswer{listedCapOf(state, use), c.stale()})
 }
+
+var capParameters = []parameter{freshParameter, {"used", "boolean", "false gives no day, and a used of 0, and so answers even if the site cannot tell that"}}
 
 var capsParameters = slices.Concat(listParameters, []parameter{{"prefix", "string", "only those whose IDs begin with this, such as agent:"}, freshParameter})
 

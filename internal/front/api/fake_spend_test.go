@@ -24,6 +24,8 @@ func (*fakeNode) ReportCall(context.Context, tokens.ModelCall, int64, time.Durat
 	return nil
 }
 
+func (*fakeNode) SpentToday() (time.Time, int64, bool) { return time.Time{}, 0, false }
+
 func standInProviders(t *testing.T) gateway.Providers {
 	p, err := standin.Start(nil)
 	if err != nil {

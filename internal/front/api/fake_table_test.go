@@ -136,6 +136,8 @@ func newServer(ctx context.Context, n fake, options Options) *server {
 	follow.StreamOp.Substitute(t, func(context.Context, follow.Query) (follow.Stream, error) { return quietStream{}, nil })
 	tokens.PoolOp.Substitute(t, n.Pool)
 	tokens.ChargedDaysOp.Substitute(t, func(context.Context, struct{}) ([]time.Time, error) { return nil, nil })
+	tokens.MonthOp.Substitute(t, answersNothing[time.Time, tokens.Month])
+	tokens.CapUseOp.Substitute(t, answersNothing[[]string, tokens.CapUse])
 	tokens.HoldsOp.Substitute(t, n.Holds)
 	word.ExportOp.Substitute(t, n.ExportWord)
 	word.PrintoutOp.Substitute(t, func(context.Context, docs.Choice) (word.WordFile, error) {

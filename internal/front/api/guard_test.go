@@ -152,6 +152,12 @@ var endpoints = []endpoint{
 	{"GET /v1/pool/usage", "", "", "ream"},
 	{"GET /v1/pool/limit", "", "", "ream"},
 	{"PUT /v1/pool/limit", "", `{"limit":5000}`, "m"},
+	{"GET /v1/pool/caps", "", "", "ream"},
+	{"GET /v1/pool/caps/{id}", "", "", "ream"},
+	{"PUT /v1/pool/caps/{id}", "", `{"limit":5000}`, "m"},
+	{"GET /v1/pool/prices", "", "", "ream"},
+	{"GET /v1/pool/prices/{model}", "", "", "ream"},
+	{"PUT /v1/pool/prices/{model}", "", `{"prices":[]}`, "m"},
 	{"GET /v1/matters", "", "", "ream"},
 	{"GET /v1/matters/{id}", "", "", "ream"},
 	{"PUT /v1/matters/{id}", "", `{"title":"Sale"}`, "m"},
@@ -200,6 +206,7 @@ var mcpHeaders = []string{"Content-Type: application/json", "Accept: application
 
 func fill(pattern, body, name, cost string) (request, filled string) {
 	pattern = strings.Replace(pattern, "/conflicts/{id}", "/conflicts/0123456789abcdef", 1)
+	pattern = strings.Replace(pattern, "/caps/{id}", "/caps/agent:nobody", 1)
 	pattern = strings.Replace(pattern, "/{name}/text", "/restored/text", 1) // The other name is taken.
 	return pathParameter.ReplaceAllString(pattern, "contract"), strings.NewReplacer("$ID", name, "$COST", cost).Replace(body)
 }

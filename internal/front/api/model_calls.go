@@ -115,7 +115,7 @@ func refuserFor(pattern string) func(http.ResponseWriter, error) {
 	}
 	return func(w http.ResponseWriter, err error) {
 		answer := beginRefusal(w, err, jsonType)
-		w.Write(dialect.ErrorBody(answer.Status, answer.Code, answer.Detail))
+		w.Write(dialect.ErrorBody(answer.Status, problem.Error{Code: answer.Code, Detail: answer.Detail, Cap: answer.Cap}))
 	}
 }
 

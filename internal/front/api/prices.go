@@ -15,8 +15,8 @@ import (
 type price struct {
 	From       time.Time `json:"from" jsonschema:"it holds for calls that begin from then, until the next price's"`
 	Input      int64     `json:"input" jsonschema:"whole millionths of the firm's currency for a million tokens, as are the next three"`
-	CacheRead  int64     `json:"cache_read"`
-	CacheWrite int64     `json:"cache_write"`
+	CacheRead  int64     `json:"cache_read" jsonschema:"that of input, if it is left out"`
+	CacheWrite int64     `json:"cache_write" jsonschema:"likewise"`
 	Output     int64     `json:"output"`
 }
 
@@ -105,11 +105,12 @@ type givenPrice struct {
 }
 
 func (g givenPrice) checked() (access.Price, error) {
+	g.CacheRead, g.CacheWrite = cmp.Or(g.CacheRead, g.Input), cmp.Or(g.CacheWrite, g.Input)
 	if g.From == nil || g.From.Unix() < 0 || g.From.Year() > 2200 {
 		return access.Price{}, problem.New(problem.BadRequest, "each price needs from: a time in RFC 3339, between 1970 and 2200")
 	}
 	if slices.ContainsFunc([]*int64{g.Input, g.CacheRead, g.CacheWrite, g.Output}, func(rate *int64) bool { return rate == nil || *rate < 0 || *rate > pool.MaxRate }) {
-		return access.Price{}, problem.New(problem.BadRequest, "each price needs input, cache_read, cache_write and output: "+
+		return access.Price{}, problem.New(problem.BadRequest, "each price needs input and output, and may have cache_read and cache_write: "+
 			"whole millionths of your currency for a million tokens, from 0 to %d", pool.MaxRate)
 	}
 	return access.Price{FromMS: g.From.UnixMilli(), Counts: pool.Counts{Input: *g.Input, CacheRead: *g.CacheRead, CacheWrite: *g.CacheWrite, Output: *g.Output}}, nil

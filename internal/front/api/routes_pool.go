@@ -14,10 +14,10 @@ func (s *server) poolRoutes() []route {
 		{"GET /v1/pool/limit", toRead, unaudited, bySite, s.limit, "limit", "Show the pool's limit, as it was last set", []parameter{freshParameter}, nil, limitAnswer{}},
 		{"PUT /v1/pool/limit", toAdminister, "set_limit", unmarked, s.setLimit, "setLimit", "Change the pool's limit", fenceParameters, limitRequest{}, limitRequest{}},
 		{"GET /v1/pool/caps", toReadAll, unaudited, bySite, s.caps, "listCaps", "List the caps of agents and matters, in pages", capsParameters, nil, capsAnswer{}},
-		{"GET /v1/pool/caps/{id}", toRead, unaudited, bySite, s.cap, "cap", "Show a cap, and how much of it is used today", []parameter{freshParameter}, nil, capAnswer{}},
+		{"GET /v1/pool/caps/{id}", toRead, unaudited, bySite, s.cap, "cap", "Show a cap, and how much of it is used today", capParameters, nil, capAnswer{}},
 		{"PUT /v1/pool/caps/{id}", toAdminister, "set_cap", unmarked, s.setCap, "setCap", "Cap a day's tokens for an agent, for each agent, or for a matter", fenceParameters, capRequest{}, waitingAnswer{}},
-		{"GET /v1/pool/prices", toRead, unaudited, byPolicy, s.priceList, "listPrices", "List the models that have prices, in pages", priceListParameters, nil, priceListAnswer{}},
-		{"GET /v1/pool/prices/{model}", toRead, unaudited, byPolicy, s.prices, "prices", "Show a model's prices", []parameter{freshParameter}, nil, pricesAnswer{}},
+		{"GET /v1/pool/prices", toReadAll, unaudited, byPolicy, s.priceList, "listPrices", "List the models that have prices, in pages", priceListParameters, nil, priceListAnswer{}},
+		{"GET /v1/pool/prices/{model}", toReadAll, unaudited, byPolicy, s.prices, "prices", "Show a model's prices", []parameter{freshParameter}, nil, pricesAnswer{}},
 		{"PUT /v1/pool/prices/{model}", toAdminister, "set_prices", unmarked, s.setPrices, "setPrices", "Replace a model's prices, for the calls that begin from now on", fenceParameters, pricesRequest{}, waitingAnswer{}},
 	}
 }

@@ -39,9 +39,13 @@ var Dialects = []*Dialect{OpenAI, Responses, ResponsesCount, Anthropic, Anthropi
 // KeyVariable is the environment variable that holds the provider's key.
 func (d *Dialect) KeyVariable() string { return "QUILLMESH_" + strings.ToUpper(d.Name) + "_KEY" }
 
-// ErrorBody is an error in the provider's own shape, which its SDK understands. It has our stable code too.
-func (d *Dialect) ErrorBody(status int, code problem.Code, detail string) []byte {
-	body, _ := json.Marshal(d.errorShape(status, code, detail), json.Deterministic(true), jsontext.AllowInvalidUTF8(true))
+// ErrorBody is an error in the provider's own shape, which its SDK understands. It has our stable code too, and the cap that refused it.
+func (d *Dialect) ErrorBody(status int, p problem.Error) []byte {
+	shape := d.errorShape(status, p.Code, p.Detail)
+	if p.Cap != "" {
+		shape["cap"], shape["error"].(map[string]any)["cap"] = p.Cap, p.Cap
+	}
+	body, _ := json.Marshal(shape, json.Deterministic(true), jsontext.AllowInvalidUTF8(true))
 	return body
 }
 

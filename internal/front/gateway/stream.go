@@ -118,7 +118,7 @@ func errChargedInFull(failed *failure) *problem.Error {
 }
 
 func (c *call) errorEvent(p *problem.Error) []byte {
-	return []byte("event: error\ndata: " + string(c.Dialect.ErrorBody(http.StatusBadGateway, p.Code, p.Detail)) + "\n\n")
+	return []byte("event: error\ndata: " + string(c.Dialect.ErrorBody(http.StatusBadGateway, *p)) + "\n\n")
 }
 
 const (

@@ -121,6 +121,14 @@ export type Filing = rest.FilingAnswer;
 
 export type Waiting = rest.WaitingAnswer;
 
+export type Cap = Omit<rest.ListedCap, "limit"> & { limit: number | null };
+
+export type Price = rest.Price;
+
+export type ModelPrices = rest.ModelPrices;
+
+export type SpendRow = rest.SpendAnswer["rows"][number];
+
 /** The ETag of a matter that does not exist, and of the filing of a document that has never been refiled. */
 export const neverSet = '"0"';
 
@@ -147,6 +155,8 @@ export class Problem extends Error {
     detail: string,
     /** How long the node asks to be left alone. */
     readonly retryAfterMs = 0,
+    /** The ID of the cap that refused it. */
+    readonly cap?: string,
   ) {
     super(detail);
   }
@@ -167,7 +177,7 @@ export class Uncertain extends Problem {
     readonly id?: string,
     readonly retry?: Retry,
   ) {
-    super(refusal.status, refusal.code, `${refusal.message} (an earlier attempt got no answer, and may still be applied)`);
+    super(refusal.status, refusal.code, `${refusal.message} (an earlier attempt got no answer, and may still be applied)`, 0, refusal.cap);
   }
 }
 

@@ -48,6 +48,7 @@ export interface AwaitedNode {
 export interface BatchAnswer {
   /** one for each edit, in the same order */
   results: {
+    cap?: string;
     code?: string;
     current?: Wording;
     day?: string;
@@ -132,6 +133,31 @@ export interface BudgetLimits {
   limit?: number;
 }
 
+export interface CapAnswer {
+  /** changes have raced, and this is the lowest of them until the next */
+  conflict?: boolean;
+  day?: string;
+  /** agent:NAME, matter:ID, or agent:* for each agent with no cap of its own */
+  id: string;
+  /** null if there is none */
+  limit: number;
+  stale: boolean;
+  /** what is spent or held today; for agent:*, by the agent under it that has used most */
+  used: number;
+}
+
+export interface CapRequest {
+  /** tokens a day; 0 pauses, and null removes the cap */
+  limit: number;
+}
+
+export interface CapsAnswer {
+  caps: ListedCap[];
+  /** the after of the next page; absent on the last */
+  next?: string;
+  stale: boolean;
+}
+
 export interface CatchUpAnswer {
   /** first: every deletion from the text at since, and everyone else's inserts */
   others: Patch[];
@@ -173,6 +199,8 @@ export interface ChargeAnswer {
   cache_write?: number;
   /** the ID of the model call that this pays for; id is the same if it led to no edit */
   call?: string;
+  /** in millionths of the firm's currency, at the price when the call began; absent without a price or a usage */
+  cost?: number;
   doc: string;
   /** the model call's header Quillmesh-For */
   for?: string;
@@ -660,6 +688,18 @@ export interface ListView {
   labels: string[];
 }
 
+export interface ListedCap {
+  /** changes have raced, and this is the lowest of them until the next */
+  conflict?: boolean;
+  day?: string;
+  /** agent:NAME, matter:ID, or agent:* for each agent with no cap of its own */
+  id: string;
+  /** null if there is none */
+  limit: number;
+  /** what is spent or held today; for agent:*, by the agent under it that has used most */
+  used: number;
+}
+
 export interface ListedCredential {
   /** the revocation of its name that it was made to follow */
   after?: string;
@@ -818,6 +858,14 @@ export interface MemoryStatus {
   least_budget_bytes: number;
   shares: MemoryShare[];
   warning?: string;
+}
+
+export interface ModelPrices {
+  /** changes have raced, and the higher rates hold until the next */
+  conflict?: boolean;
+  model: string;
+  /** earliest first */
+  prices: Price[];
 }
 
 export interface NameRequest {
@@ -1022,6 +1070,39 @@ export interface PreviewAnswer {
   };
 }
 
+export interface Price {
+  /** that of input, if it is left out */
+  cache_read: number;
+  /** likewise */
+  cache_write: number;
+  /** it holds for calls that begin from then, until the next price's */
+  from: string;
+  /** whole millionths of the firm's currency for a million tokens, as are the next three */
+  input: number;
+  output: number;
+}
+
+export interface PriceListAnswer {
+  models: ModelPrices[];
+  /** the after of the next page; absent on the last */
+  next?: string;
+  stale: boolean;
+}
+
+export interface PricesAnswer {
+  /** changes have raced, and the higher rates hold until the next */
+  conflict?: boolean;
+  model: string;
+  /** earliest first */
+  prices: Price[];
+  stale: boolean;
+}
+
+export interface PricesRequest {
+  /** all of the model's prices; none leaves its calls unpriced */
+  prices: Price[];
+}
+
 export interface PrintedMargin {
   centre: PrintedRun[];
   left: PrintedRun[];
@@ -1069,6 +1150,8 @@ export interface Printout {
 }
 
 export interface ProblemAnswer {
+  /** the ID of the cap that refused it */
+  cap?: string;
   code: string;
   detail: string;
   /** the first places that an ambiguous quotation matches */
@@ -1507,8 +1590,10 @@ export interface SliceRun {
 }
 
 export interface SpendAnswer {
-  /** the days that were asked for, including those on which nothing was spent */
+  /** the days that were asked for, including those on which nothing was spent; of a month, those that have charges */
   days: string[];
+  /** only of a month: it is over, its calls are all charged, and its rows will never change */
+  final?: boolean;
   /** the after of the next page; absent on the last */
   next?: string;
   rows: SpendRow[];
@@ -1521,7 +1606,10 @@ export interface SpendRow {
   cache_write: number;
   /** how many rows of the ledger this adds up */
   charges: number;
-  day: string;
+  /** in millionths of the firm's currency: the sum of the charges' costs */
+  cost: number;
+  /** absent in a month's rows */
+  day?: string;
   /** the rest of the tokens, for which there is only an agent's word */
   declared: number;
   doc?: string;
@@ -1540,6 +1628,8 @@ export interface SpendRow {
   tokens: number;
   /** charged for a model call without a usage from its provider */
   unknown: number;
+  /** the tokens that have no cost, for want of a price or a usage */
+  unpriced: number;
 }
 
 export interface Spender {

@@ -10,7 +10,7 @@ const mostEdits = 1000;
 /** The size, in UTF-16 units of JSON, from which an edit goes alone. A full batch of smaller ones fits in a request. */
 const largeEdit = 4096;
 
-type Result = Ack & { status: number; code: string; detail: string };
+type Result = Ack & { status: number; code: string; detail: string; cap?: string };
 
 interface Pooled {
   doc: string;
@@ -59,9 +59,9 @@ export class Batcher {
       const edits = batch.map(({ doc, edit }) => ({ ...edit, doc }));
       const { results } = await this.link().json<{ results: Result[] }>("/v1/edits", { body: { edits } });
       if (results.length !== batch.length) throw new Error(`${results.length} results for ${batch.length} edits`);
-      results.forEach(({ status, code, detail, ...ack }, i) => {
+      results.forEach(({ status, code, detail, cap, ...ack }, i) => {
         if (status < 300) batch[i].resolve(ack);
-        else batch[i].reject(new Problem(status, code, detail));
+        else batch[i].reject(new Problem(status, code, detail, 0, cap));
       });
     } catch (error) {
       // An older node has no batches, for one.

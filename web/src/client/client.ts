@@ -1,5 +1,5 @@
 import type { Ack, Edit, Listed, Node, RangeEvent, Reading, Replacement, Share, Spread, Wall, WatchEvent } from "../api/protocol";
-import type { Filing, Matter, MatterSettings, Waiting } from "../api/protocol";
+import type { Cap, Filing, Matter, MatterSettings, ModelPrices, Price, SpendRow, Waiting } from "../api/protocol";
 import { GivenUp, isFinal, neverSet, Problem, routeOf, Uncertain, typistMark } from "../api/protocol";
 import type { Slice } from "../api/structure";
 import { Batcher } from "./batcher";
@@ -63,6 +63,8 @@ const shedMs = 250;
 const homeEveryMs = 30_000;
 
 const mattersPath = "/v1/matters";
+const capsPath = "/v1/pool/caps";
+const pricesPath = "/v1/pool/prices";
 const wallsPath = "/v1/admin/walls";
 /** An ETag that matches none. */
 const noVersion = '"none"';
@@ -242,6 +244,43 @@ export class Client {
   /** Moves a document into a matter, and ends its shares. It is for an administrator. */
   refile(doc: string, matter: string, ifMatch?: string): Promise<Waiting> {
     return this.changeSetting(`${docPath(doc)}/matter`, { method: "PUT", body: { matter } }, ifMatch);
+  }
+
+  /** The caps that are set: all, or those whose IDs begin with `prefix`. */
+  caps(prefix?: string): AsyncGenerator<Cap> {
+    return this.items(capsPath, "caps", { prefix });
+  }
+
+  cap(id: string): Promise<Cap & { etag: string }> {
+    return this.readSetting(`${capsPath}/${idInPath(id)}`);
+  }
+
+  /** Caps a day's tokens for `agent:NAME`, `agent:*` or `matter:ID`. 0 pauses, and null removes the cap. It is for an administrator. */
+  setCap(id: string, limit: number | null, ifMatch?: string): Promise<Waiting> {
+    return this.changeSetting(`${capsPath}/${idInPath(id)}`, { method: "PUT", body: { limit } }, ifMatch);
+  }
+
+  prices(model: string): Promise<ModelPrices & { etag: string }> {
+    return this.readSetting(`${pricesPath}/${idInPath(model)}`);
+  }
+
+  /** Replaces a model's prices, for the calls that begin from now on. It is for an administrator. */
+  setPrices(model: string, prices: Price[], ifMatch?: string): Promise<Waiting> {
+    return this.changeSetting(`${pricesPath}/${idInPath(model)}`, { method: "PUT", body: { prices } }, ifMatch);
+  }
+
+  /** Adds up a month such as 2027-01, by matter unless `query` says otherwise. Once it is `final`, its rows never change. */
+  async bill(month: string, query: { by?: string; matter?: string } = {}): Promise<{ rows: SpendRow[]; final: boolean; stale: boolean }> {
+    const bill = { rows: [] as SpendRow[], final: true, stale: false };
+    let after: string | undefined;
+    do {
+      const page: typeof bill & { next?: string } = await this.call("/v1/pool/spend", {
+        query: { by: "matter", ...query, month, after, limit: 1000 },
+      });
+      Object.assign(bill, { rows: bill.rows.concat(page.rows), final: bill.final && page.final, stale: bill.stale || page.stale });
+      after = page.next;
+    } while (after);
+    return bill;
   }
 
   share(doc: string, share: Share): Promise<void> {

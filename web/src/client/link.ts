@@ -207,5 +207,11 @@ export class Link {
 async function toProblem(response: Response): Promise<Problem> {
   const body = await response.json().catch(() => ({}));
   const retryAfterMs = Number(response.headers.get("Retry-After")) * 1000 || 0;
-  return new Problem(response.status, body.code ?? "unknown", body.detail ?? `The server answered ${response.status}.`, retryAfterMs);
+  return new Problem(
+    response.status,
+    body.code ?? "unknown",
+    body.detail ?? `The server answered ${response.status}.`,
+    retryAfterMs,
+    body.cap,
+  );
 }

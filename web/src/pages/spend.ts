@@ -2,6 +2,8 @@ import { type Child, h, svg } from "../ui/dom";
 import { showPage } from "../ui/frame";
 import type { Visit } from "../ui/visit";
 import { compact, number } from "../ui/words";
+import { billSection } from "./bill";
+import { capsSection } from "./caps";
 import { gridLines, roundUp } from "./chart";
 
 const groupings = { doc: "Document", agent: "Agent", model: "Model" };
@@ -34,7 +36,8 @@ interface Part {
 }
 
 /** Tokens by day, for the firm or for the document in `?doc=`. Someone who may not see the firm's gets their first document. */
-export async function showSpend({ client, me }: Visit): Promise<void> {
+export async function showSpend(visit: Visit): Promise<void> {
+  const { client, me } = visit;
   const choices = new URLSearchParams(location.search);
   const { docs } = await client.call<{ docs: { name: string; title?: string }[] | null }>("/v1/docs", { query: { limit: 200 } });
   const titleOf = (doc: string) => docs?.find(({ name }) => name === doc)?.title ?? doc;
@@ -72,6 +75,8 @@ export async function showSpend({ client, me }: Visit): Promise<void> {
   const documents = [...new Set([...(seesAll ? [""] : []), ...names, doc])].map((name) => [name, titleOf(name) || "All documents"]);
   const periods = ["1", "7", "14", "30", "90"].map((count) => [count, count === "1" ? "Today" : `${count} days`]);
   const parts = partsOf(spend.rows, by).map((part) => (by === "doc" ? { ...part, name: titleOf(part.name) } : part));
+  // The bill may take seconds, and the way to pause an agent must not wait for it.
+  const ofTheFirm = doc ? [] : [capsSection(visit), billSection(visit)];
   showPage(
     "Spend · Quillmesh",
     h(
@@ -95,6 +100,7 @@ export async function showSpend({ client, me }: Visit): Promise<void> {
       drawBars(spend.days, parts),
       tableOf(parts, groupings[by]),
       parts.length > 0 && h("p", { class: "sources" }, describeSources(spend.rows)),
+      ...ofTheFirm,
     ),
   );
 }

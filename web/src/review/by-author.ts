@@ -11,9 +11,11 @@ interface Group {
   who: Pick<Suggestion, "author" | "agent" | "untracked">;
   pending: string[];
   outdated: string[];
+  /** Only an agent's, since nobody may delete a person's but they. */
+  comments: string[];
 }
 
-/** Counts each author's suggestions, and accepts or rejects all of one's. It decides only those that it counted. */
+/** Counts each author's suggestions, and accepts or rejects all of one's. An agent's can be cleared, with its comments. It acts only on those that it counted. */
 export async function showByAuthor(editor: EditorContext, review: Review, mayDecide: boolean): Promise<void> {
   const status = h("span", {}, "Counting…");
   const list = h("ul", { class: "by-author" });
@@ -25,10 +27,16 @@ export async function showByAuthor(editor: EditorContext, review: Review, mayDec
   async function count(note = ""): Promise<void> {
     const groups = new Map<string, Group>();
     let total = 0;
+    const groupOf = (who: Group["who"]) =>
+      groups.get(who.author) ?? groups.set(who.author, { who, pending: [], outdated: [], comments: [] }).get(who.author)!;
     for await (const { id, author, agent, untracked, state } of review.suggestions({ signal })) {
-      if (!groups.has(author)) groups.set(author, { who: { author, agent, untracked }, pending: [], outdated: [] });
-      groups.get(author)![state].push(id);
+      groupOf({ author, agent, untracked })[state].push(id);
       total++;
+    }
+    for await (const thread of review.comments({ signal })) {
+      // To delete a thread would take what others have answered with it.
+      const isAllOnes = thread.replies.every(({ author }) => author === thread.author);
+      for (const { id, author, agent } of isAllOnes ? [thread] : thread.replies) if (agent) groupOf({ author, agent }).comments.push(id);
     }
     status.textContent = `${note}${total > 0 ? plural(total, "suggestion") : "No suggestions"} to decide.`;
     list.inert = false;
@@ -36,33 +44,45 @@ export async function showByAuthor(editor: EditorContext, review: Review, mayDec
     list.replaceChildren(...[...groups.values()].sort((a, b) => rank(b) - rank(a)).map(row));
   }
 
-  async function decideAll(verdict: "accept" | "reject", ids: string[]): Promise<void> {
-    const queue = ids.values();
+  async function decideAll(verdict: "accept" | "reject", ids: string[], comments: string[] = []): Promise<void> {
+    const steps = [...ids.map((id) => () => review[verdict](id, signal)), ...comments.map((id) => () => review.deleteComment(id))];
+    const queue = steps.values();
     let [done, passed] = [0, 0];
     const work = async () => {
-      for (const id of queue) {
+      for (const step of queue) {
         try {
-          await review[verdict](id, signal);
+          signal.throwIfAborted();
+          await step();
           done++;
         } catch (error) {
           if (!isFinal(error) || ![404, 409, 410].includes(error.status)) throw error;
           passed++;
         }
-        status.textContent = `${number(done + passed)} of ${number(ids.length)} done. Closing this stops it.`;
+        status.textContent = `${number(done + passed)} of ${number(steps.length)} done. Closing this stops it.`;
       }
     };
     list.inert = true;
     dialog.querySelector("button")!.focus();
     await editor.irreversibly(`${verdict} an author's suggestions`, Promise.all(Array.from({ length: atOnce() }, work)));
     const left = passed > 0 ? `; ${number(passed)} had become outdated or been decided otherwise` : "";
-    await count(`${number(done)} ${verdict}ed${left}. `);
+    await count(`${number(done)} ${comments.length > 0 ? "cleared" : `${verdict}ed`}${left}. `);
   }
 
-  function row({ who, pending, outdated }: Group): HTMLElement {
-    const button = (label: string, verdict: "accept" | "reject", ids: string[]) =>
-      mayDecide && ids.length > 0 && h("button", { onclick: () => decideAll(verdict, ids).catch(complain) }, label);
-    const counts = `${number(pending.length)} pending${outdated.length > 0 ? `, ${number(outdated.length)} outdated` : ""}`;
-    const buttons = [button("Accept all", "accept", pending), button("Reject all", "reject", [...pending, ...outdated])];
+  function row({ who, pending, outdated, comments }: Group): HTMLElement {
+    const button = (label: string, verdict: "accept" | "reject", ids: string[], remarks: string[] = []) =>
+      mayDecide &&
+      ids.length + remarks.length > 0 &&
+      h("button", { onclick: () => decideAll(verdict, ids, remarks).catch(complain) }, label);
+    const counts = [
+      `${number(pending.length)} pending`,
+      ...(outdated.length > 0 ? [`${number(outdated.length)} outdated`] : []),
+      ...(comments.length > 0 ? [plural(comments.length, "comment")] : []),
+    ].join(", ");
+    const buttons = [
+      button("Accept all", "accept", pending),
+      button("Reject all", "reject", [...pending, ...outdated]),
+      comments.length > 0 && button("Clear all, with comments", "reject", [...pending, ...outdated], comments),
+    ];
     return h("li", {}, h("div", {}, byline(who), h("small", {}, who.untracked ? `Not tracked: ${counts}` : counts)), ...buttons);
   }
 

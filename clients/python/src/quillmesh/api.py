@@ -44,6 +44,7 @@ AwaitedNode = TypedDict("AwaitedNode", {
 })
 
 BatchAnswer_Results = TypedDict("BatchAnswer_Results", {
+    "cap": NotRequired[str],
     "code": NotRequired[str],
     "current": NotRequired[Wording],
     "day": NotRequired[str],
@@ -123,6 +124,33 @@ BudgetAnswer = TypedDict("BudgetAnswer", {
 BudgetLimits = TypedDict("BudgetLimits", {
     "agent_limit": NotRequired[int],
     "limit": NotRequired[int],
+})
+
+CapAnswer = TypedDict("CapAnswer", {
+    "conflict": NotRequired[bool],
+    "day": NotRequired[str],
+    "id": str,
+    "limit": int,
+    "stale": bool,
+    "used": int,
+})
+
+CapRequest = TypedDict("CapRequest", {
+    "limit": int,
+})
+
+ListedCap = TypedDict("ListedCap", {
+    "conflict": NotRequired[bool],
+    "day": NotRequired[str],
+    "id": str,
+    "limit": int,
+    "used": int,
+})
+
+CapsAnswer = TypedDict("CapsAnswer", {
+    "caps": list[ListedCap],
+    "next": NotRequired[str],
+    "stale": bool,
 })
 
 Patch = TypedDict("Patch", {
@@ -255,6 +283,7 @@ ChargeAnswer = TypedDict("ChargeAnswer", {
     "cache_read": NotRequired[int],
     "cache_write": NotRequired[int],
     "call": NotRequired[str],
+    "cost": NotRequired[int],
     "doc": str,
     "for": NotRequired[str],
     "id": str,
@@ -877,6 +906,20 @@ MemoryStatus = TypedDict("MemoryStatus", {
     "warning": NotRequired[str],
 })
 
+Price = TypedDict("Price", {
+    "cache_read": int,
+    "cache_write": int,
+    "from": str,
+    "input": int,
+    "output": int,
+})
+
+ModelPrices = TypedDict("ModelPrices", {
+    "conflict": NotRequired[bool],
+    "model": str,
+    "prices": list[Price],
+})
+
 NameRequest = TypedDict("NameRequest", {
     "author": NotRequired[str],
     "version": str,
@@ -1033,6 +1076,23 @@ PreviewAnswer = TypedDict("PreviewAnswer", {
     "withheld": PreviewAnswer_Withheld,
 })
 
+PriceListAnswer = TypedDict("PriceListAnswer", {
+    "models": list[ModelPrices],
+    "next": NotRequired[str],
+    "stale": bool,
+})
+
+PricesAnswer = TypedDict("PricesAnswer", {
+    "conflict": NotRequired[bool],
+    "model": str,
+    "prices": list[Price],
+    "stale": bool,
+})
+
+PricesRequest = TypedDict("PricesRequest", {
+    "prices": list[Price],
+})
+
 PrintedRun = TypedDict("PrintedRun", {
     "count": NotRequired[str],
     "crop": NotRequired[list[float]],
@@ -1071,6 +1131,7 @@ Printout = TypedDict("Printout", {
 })
 
 ProblemAnswer = TypedDict("ProblemAnswer", {
+    "cap": NotRequired[str],
     "code": str,
     "detail": str,
     "matches": NotRequired[list[Match]],
@@ -1322,7 +1383,8 @@ SpendRow = TypedDict("SpendRow", {
     "cache_read": int,
     "cache_write": int,
     "charges": int,
-    "day": str,
+    "cost": int,
+    "day": NotRequired[str],
     "declared": int,
     "doc": NotRequired[str],
     "for": NotRequired[str],
@@ -1333,10 +1395,12 @@ SpendRow = TypedDict("SpendRow", {
     "output": int,
     "tokens": int,
     "unknown": int,
+    "unpriced": int,
 })
 
 SpendAnswer = TypedDict("SpendAnswer", {
     "days": list[str],
+    "final": NotRequired[bool],
     "next": NotRequired[str],
     "rows": list[SpendRow],
     "stale": bool,
@@ -1985,5 +2049,70 @@ class Calls(ABC):
         return cast(PoolAnswer, self._call(
             "GET", "/v1/pool", {},
             query={"day": day},
+            body={},
+        ))
+
+    def list_caps(
+        self,
+        *,
+        after: str | None = None,
+        limit: int | None = None,
+        prefix: str | None = None,
+        fresh: bool | None = None,
+    ) -> CapsAnswer:
+        """List the caps of agents and matters, in pages."""
+        return cast(CapsAnswer, self._call(
+            "GET", "/v1/pool/caps", {},
+            query={"after": after, "limit": limit, "prefix": prefix, "fresh": fresh},
+            body={},
+        ))
+
+    def list_prices(
+        self,
+        *,
+        after: str | None = None,
+        limit: int | None = None,
+        fresh: bool | None = None,
+    ) -> PriceListAnswer:
+        """List the models that have prices, in pages."""
+        return cast(PriceListAnswer, self._call(
+            "GET", "/v1/pool/prices", {},
+            query={"after": after, "limit": limit, "fresh": fresh},
+            body={},
+        ))
+
+    def prices(
+        self,
+        model: str,
+        *,
+        fresh: bool | None = None,
+    ) -> PricesAnswer:
+        """Show a model's prices."""
+        return cast(PricesAnswer, self._call(
+            "GET", "/v1/pool/prices/{model}", {"model": model},
+            query={"fresh": fresh},
+            body={},
+        ))
+
+    def spend(
+        self,
+        *,
+        day: str | None = None,
+        after: str | None = None,
+        limit: int | None = None,
+        days: int | None = None,
+        month: str | None = None,
+        by: str | None = None,
+        agent: str | None = None,
+        model: str | None = None,
+        matter: str | None = None,
+        format: str | None = None,
+        end_mark: bool | None = None,
+        fresh: bool | None = None,
+    ) -> SpendAnswer:
+        """Add up the charges by day, document, agent and model."""
+        return cast(SpendAnswer, self._call(
+            "GET", "/v1/pool/spend", {},
+            query={"day": day, "after": after, "limit": limit, "days": days, "month": month, "by": by, "agent": agent, "model": model, "matter": matter, "format": format, "end_mark": end_mark, "fresh": fresh},
             body={},
         ))

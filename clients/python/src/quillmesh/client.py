@@ -11,7 +11,7 @@ from urllib.parse import quote
 
 import httpx
 
-from .api import AckAnswer, Calls, MatterSettings, WaitingAnswer
+from .api import AckAnswer, Calls, MatterSettings, Price, WaitingAnswer
 from .errors import Error, Refused
 from .follow import DocEvent, follow
 from .nodes import Nodes
@@ -165,6 +165,14 @@ class Client(Calls):
     def refile(self, doc: str, matter: str) -> WaitingAnswer:
         """Moves a document into a matter, and ends its shares. It is for an administrator."""
         return self._change_setting(f"/v1/docs/{_escape(doc)}/matter", {"matter": matter})
+
+    def set_cap(self, id: str, limit: int | None) -> WaitingAnswer:
+        """Caps a day's tokens for `agent:NAME`, `agent:*` or `matter:ID`. 0 pauses, and None removes the cap."""
+        return self._change_setting(f"/v1/pool/caps/{_escape(id)}", {"limit": limit})
+
+    def set_prices(self, model: str, prices: Sequence[Price]) -> WaitingAnswer:
+        """Replaces a model's prices, for the calls that begin from now on. It is for an administrator."""
+        return self._change_setting(f"/v1/pool/prices/{_escape(model)}", {"prices": list(prices)})
 
     def _change_setting(self, path: str, body: dict[str, Any]) -> WaitingAnswer:
         """It names the version that it finds, so a call that was given up never undoes a later one."""

@@ -25,6 +25,7 @@ class Refused(Error):
         self.code: str = problem.get("code", "")
         self.detail: str = problem.get("detail", response.reason_phrase)
         self.matches: list[Match] = problem.get("matches", [])
+        self.cap: str | None = problem.get("cap")  # The ID of the cap that refused it.
         self.retry_after = int(seconds) if seconds.isdecimal() else 0
 
     def __str__(self) -> str:

@@ -1,0 +1,106 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+	"time"
+
+	"quillmesh.dev/quillmesh/client/rest"
+)
+
+// Cap bounds a day's tokens for "agent:NAME" or "matter:ID". "agent:*" is for each agent that has no cap of its own.
+type Cap struct {
+	ID       string    `json:"id"`
+	Limit    *int64    `json:"limit"` // nil if it is not set
+	Day      time.Time `json:"day"`
+	Used     int64     `json:"used"`              // spent or held on that day
+	Conflict bool      `json:"conflict,omitzero"` // changes have raced, and this is the lowest of them until the next
+}
+
+type (
+	// Price is whole millionths of the firm's currency for a million tokens of each kind, from some time on.
+	Price = rest.Price
+	// ModelPrices are all of one model's.
+	ModelPrices = rest.ModelPrices
+)
+
+const (
+	capsPath   = "/v1/pool/caps"
+	pricesPath = "/v1/pool/prices"
+)
+
+// Cap reads one, with every change that has been answered anywhere.
+func (c *Client) Cap(ctx context.Context, id string) (found Cap, etag ETag, err error) {
+	etag, err = c.get(ctx, capsPath+"/"+url.PathEscape(id), fresh(), &found)
+	return found, etag, err
+}
+
+// Caps lists all that are set.
+func (c *Client) Caps(ctx context.Context) (Page[Cap], error) {
+	type answer struct {
+		rest.CapsAnswer
+		Caps []Cap `json:"caps"`
+	}
+	return allPages(ctx, c, capsPath, fresh(), func(page answer) ([]Cap, string, bool) { return page.Caps, page.Next, page.Stale })
+}
+
+// SetCap needs an administrator, and returns the sites that do not have the change yet. A limit of 0 pauses, and nil removes the cap.
+// Once it returns, no site spends beyond the limit, counting what was spent earlier today.
+func (c *Client) SetCap(ctx context.Context, id string, limit *int64) (waiting []string, err error) {
+	return c.IfMatch("").SetCap(ctx, id, limit)
+}
+
+// SetCap is the Client's, for one version.
+func (v Conditional) SetCap(ctx context.Context, id string, limit *int64) (waiting []string, err error) {
+	path := capsPath + "/" + url.PathEscape(id)
+	if v.etag == "" {
+		if v.etag, err = v.client.get(ctx, path, url.Values{"fresh": {"true"}, "used": {"false"}}, new(Cap)); err != nil {
+			return nil, err
+		}
+	}
+	return v.changePolicy(ctx, path, map[string]*int64{"limit": limit})
+}
+
+// Prices reads a model's, with every change that has been answered anywhere.
+func (c *Client) Prices(ctx context.Context, model string) (found ModelPrices, etag ETag, err error) {
+	etag, err = c.get(ctx, pricesPath+"/"+url.PathEscape(model), fresh(), &found)
+	return found, etag, err
+}
+
+// AllPrices lists the models that have any.
+func (c *Client) AllPrices(ctx context.Context) (Page[ModelPrices], error) {
+	return allPages(ctx, c, pricesPath, fresh(), func(page rest.PriceListAnswer) ([]ModelPrices, string, bool) {
+		return page.Models, page.Next, page.Stale
+	})
+}
+
+// SetPrices replaces all of a model's. No call that has begun changes its cost. It is otherwise like SetCap.
+func (c *Client) SetPrices(ctx context.Context, model string, prices []Price) (waiting []string, err error) {
+	return c.IfMatch("").SetPrices(ctx, model, prices)
+}
+
+// SetPrices is the Client's, for one version.
+func (v Conditional) SetPrices(ctx context.Context, model string, prices []Price) (waiting []string, err error) {
+	if v.etag == "" {
+		if _, v.etag, err = v.client.Prices(ctx, model); err != nil {
+			return nil, err
+		}
+	}
+	return v.changePolicy(ctx, pricesPath+"/"+url.PathEscape(model), map[string][]Price{"prices": append([]Price{}, prices...)})
+}
+
+// allPages reads a list of settings to its end.
+func allPages[Answer, Item any](ctx context.Context, c *Client, path string, query url.Values, open func(Answer) (items []Item, next string, stale bool)) (all Page[Item], _ error) {
+	for query.Set("limit", "1000"); ; {
+		var page Answer
+		if err := c.call(ctx, request{method: http.MethodGet, path: path, query: query}, &page); err != nil {
+			return Page[Item]{}, err
+		}
+		items, next, stale := open(page)
+		all.Items, all.Stale = append(all.Items, items...), all.Stale || stale
+		if query.Set("after", next); next == "" {
+			return all, nil
+		}
+	}
+}
