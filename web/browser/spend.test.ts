@@ -4,7 +4,8 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { startCluster } from "./cluster";
-import { launch } from "./person";
+import { eventually, launch, Person } from "./person";
+import { startSecure } from "./secure";
 
 test("the spend page shows what each document, agent and model has cost", async (t) => {
   const [browser, cluster] = await Promise.all([launch(), startCluster("--size=2000", "--pool-period=8760h")]);
@@ -77,27 +78,45 @@ test("the spend page shows what each document, agent and model has cost", async 
     assert.deepEqual([name, count, unpriced, Number(cost)], ["acme", String(paid.tokens), "0", (paid.tokens * 2) / 1000]);
     const [bill] = await Promise.all([page.waitForEvent("download"), page.getByText("Download the bill").click()]);
     assert.match(readFileSync(await bill.path(), "utf8"), new RegExp(`,acme,,${paid.tokens * 2000},0\n`));
-    await page.screenshot({ path: "/tmp/caps/shot.png", fullPage: true });
+    await page.screenshot({ path: "/tmp/caps/shot.png", fullPage: true }); // TEMP
   });
+});
 
-  await t.test("By author clears an agent's suggestions and comments, and nothing of a person's", async () => {
-    const { version: empty } = await client.create("noisy");
-    const { version: base } = await client.edit("noisy", { base: empty, patches: [{ at: 0, insert: "Pay the rent in 30 days." }] });
-    const post = (path: string, body: object) => client.call(`/v1/docs/noisy/${path}`, { method: "POST", body: { base, ...body } });
-    await post("replace", { id: "bot:1", author: "bot", tokens: 5, old: "30", new: "60", mode: "suggest" });
-    await post("comments", { id: "bot:2", author: "bot", agent: true, from: 0, to: 3, text: "Alone." });
-    await post("comments", { id: "ann:1", author: "ann", from: 4, to: 7, text: "Which?" });
-    await post("comments", { id: "bot:3", author: "bot", agent: true, base: undefined, reply_to: "ann:1", text: "That." });
-    await page.goto(`${url}/d/noisy`);
-    await page.getByRole("button", { name: "By author" }).click();
-    await page.locator(".by-author li", { hasText: "1 pending, 2 comments" }).getByText("Clear all").click();
-    await page.getByText("3 cleared. No suggestions").waitFor();
-    const { comments } = await client.call<{ comments: { id: string; replies: [] }[] }>("/v1/docs/noisy/comments", {
-      query: { fresh: true },
+test("By author clears an agent's suggestions and comments, and nothing of a person's", async (t) => {
+  const browser = await launch();
+  t.after(() => browser.close());
+  const { urls, issue } = await startSecure(t);
+  const credentials = { ada: issue("ada", "editor"), bot: issue("bot", "agent") };
+  const { page, computer } = await Person.arrive(browser, "ignored");
+  const call = (who: "ada" | "bot", method: string, path: string, data?: object) =>
+    eventually(async () => {
+      const headers = { Authorization: `Bearer ${credentials[who]}` };
+      const answer = await computer.request.fetch(`${urls[0]}/v1/docs/lease${path}`, { method, headers, data });
+      assert.ok(answer.ok(), await answer.text());
+      return answer.json();
     });
-    assert.deepEqual(
-      comments.map(({ id, replies }) => [id, replies]),
-      [["ann:1", []]],
-    );
+  const { version: empty } = await call("ada", "PUT", "");
+  const { version: base } = await call("ada", "POST", "/edits", {
+    id: "ada:1",
+    base: empty,
+    patches: [{ at: 0, insert: "Pay the rent in 30 days." }],
   });
+  await call("bot", "POST", "/replace", { id: "bot:1", base, tokens: 5, old: "30", new: "60", mode: "suggest" });
+  await call("bot", "POST", "/comments", { id: "bot:2", base, from: 0, to: 3, text: "Alone." });
+  await call("ada", "POST", "/comments", { id: "ada:2", base, from: 4, to: 7, text: "Which?" });
+  await call("bot", "POST", "/comments", { id: "bot:3", reply_to: "ada:2", text: "That." });
+  await call("bot", "POST", "/comments", { id: "bot:4", base, from: 8, to: 12, text: "Is this right?" });
+  await call("ada", "POST", "/comments", { id: "ada:3", reply_to: "bot:4", text: "Yes." });
+
+  await page.goto(`${urls[0]}/d/lease`);
+  await page.fill(".question input", credentials.ada);
+  await page.click(".question button");
+  await page.click('.review-bar button:text-is("By author")');
+  await page.locator(".by-author li", { hasText: "1 pending, 2 comments" }).getByText("Clear all").click();
+  await page.getByText("3 cleared. No suggestions").waitFor();
+  const { comments }: { comments: { id: string; replies: { id: string }[] }[] } = await call("ada", "GET", "/comments?fresh=true");
+  assert.deepEqual(
+    comments.flatMap((thread) => [thread, ...thread.replies].map(({ id }) => id)),
+    ["ada:2", "bot:4", "ada:3"],
+  );
 });

@@ -98,6 +98,7 @@ type run struct {
 // Run plays a scenario and checks the outcome. A broken promise is in the report; an error means that there is none.
 func Run(ctx context.Context, scenario *Scenario, options Options) (*Report, error) {
 	options.Lab.PoolLimit = cmp.Or(options.Lab.PoolLimit, scenario.poolLimit, 1e15)
+	options.Lab.PoolPeriod = cmp.Or(options.Lab.PoolPeriod, scenario.dayLength)
 	options.Lab.Nodes = cmp.Or(options.Lab.Nodes, scenario.nodes)
 	options.Lab.Secure = options.Lab.Secure || scenario.secure
 	if scenario.standIn {

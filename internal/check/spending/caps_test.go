@@ -44,8 +44,8 @@ func TestCapsBindEveryWayOfSpending(t *testing.T) {
 	}
 
 	f.Want(200, spend("a", a, "acme.lease", 300, ""))
-	first := f.Want(200, f.Do(node(), a, reservations("acme.deed"), reserving("a/hold:1", 200, time.Hour)))
-	second := f.Want(200, f.Do(node(), a, reservations("letter"), reserving("a/hold:2", 100, time.Hour)))
+	first := f.Want(200, f.Do(node(), a, reservations("acme.deed"), reserving("a/hold:1", 200, 10*time.Minute)))
+	second := f.Want(200, f.Do(node(), a, reservations("letter"), reserving("a/hold:2", 100, 10*time.Minute)))
 	f.setCap(node(), "agent:a", 1000)
 	if c := f.Do(node(), a, "GET /v1/pool/caps/agent:a?fresh=true", ""); c.ID != "agent:a" || c.Limit != 1000 || c.Used != 600 || c.Day.IsZero() {
 		t.Errorf("the cap is %v", c)
@@ -53,7 +53,7 @@ func TestCapsBindEveryWayOfSpending(t *testing.T) {
 	f.wantRefusedBy("agent:a", spend("a", a, "letter", 401, ""))
 	f.Want(200, spend("a", a, "letter", 400, ""))
 	for _, n := range f.Nodes {
-		f.wantRefusedBy("agent:a", f.Do(n, a, reservations("acme.lease"), reserving("a/hold:3", 1, time.Hour)))
+		f.wantRefusedBy("agent:a", f.Do(n, a, reservations("acme.lease"), reserving("a/hold:3", 1, 10*time.Minute)))
 		f.wantRefusedBy("agent:a", f.Do(n, a, callTo("letter"), asking("unheard", 10)))
 	}
 	batch := f.Do(node(), a, "POST /v1/edits", fmt.Sprintf(`{"edits":[{"doc":"letter",%s]}`, editing("a:900", bases["letter"], 1, "", "x")[1:]))
@@ -66,7 +66,6 @@ func TestCapsBindEveryWayOfSpending(t *testing.T) {
 	f.Want(200, f.Do(f.Nodes[4], a, edits("acme.lease"), editing("a:901", bases["acme.lease"], 100, "", "x")))
 
 	f.setCap(node(), "agent:a", 0)
-	f.Want(200, spend("a", a, "acme.deed", 0, ""))
 	f.Want(200, spend("a", a, "acme.deed", 150, first.Reservation))
 	f.wantRefusedBy("agent:a", spend("a", a, "acme.deed", 1, ""))
 

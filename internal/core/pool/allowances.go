@@ -254,8 +254,12 @@ func (a *Account) join(t *cycle, recount receivedNote) {
 		return
 	}
 	losses := t.Board.losses.Load()
-	if recount.basis.timelines != t.Board.capTimelines(t.day) || !t.Board.isOn(a.self.Shard, a.timeline) || !t.Board.Caps.covers(recount.basis.caps) {
+	if recount.basis.timelines != t.Board.capTimelines(t.day) || !t.Board.isOn(a.self.Shard, a.timeline) {
 		return // One of the two is behind, and the granter asks again.
+	}
+	if !t.Board.Caps.covers(recount.basis.caps) {
+		a.sendCapNote(t, recount.sender, capNote{kind: noteLacksCaps, round: recount.round})
+		return
 	}
 	next := membership{
 		round: recount.round, granter: recount.sender, from: recount.from, losses: losses, onLine: a.timeline, owesFigures: true,

@@ -22,11 +22,12 @@ type capNote struct {
 type capNoteKind uint8
 
 const (
-	noteRecount capNoteKind = iota // To an account: join the round.
-	noteFigures                    // From it: each line's top is its bound. A line with no key is a date whose draws are lost.
-	noteWants                      // From it: what it needs, and what it has yielded.
-	noteGrants                     // To it.
-	noteRecalls                    // To it: yield all that is idle.
+	noteRecount   capNoteKind = iota // To an account: join the round.
+	noteFigures                      // From it: each line's top is its bound. A line with no key is a date whose draws are lost.
+	noteWants                        // From it: what it needs, and what it has yielded.
+	noteLacksCaps                    // From it: it cannot join this round yet.
+	noteGrants                       // To it.
+	noteRecalls                      // To it: yield all that is idle.
 	capNoteKinds
 )
 

@@ -16,8 +16,6 @@ const (
 	aheadShare = 16
 	// roundGap is the least time between two rounds, so that the view changes after a site's loss share a few.
 	roundGap = 200 * time.Millisecond
-	// roundPatience is how long a round waits for an account that may never have had exactly the granter's caps.
-	roundPatience = 1500 * time.Millisecond
 	// wantLife outlasts the requests that a want is for.
 	wantLife = 5 * time.Second
 )
@@ -40,9 +38,10 @@ type recount struct {
 	views       [mesh.Shards]uint64
 	began, sent mesh.Moment
 
-	counted   [mesh.Shards]mesh.SiteSet // The sites whose draws are in some account's figures,
-	reporters [mesh.Shards]mesh.SiteSet // and those accounts.
-	complete  bool
+	counted    [mesh.Shards]mesh.SiteSet // The sites whose draws are in some account's figures,
+	reporters  [mesh.Shards]mesh.SiteSet // and those accounts.
+	complete   bool
+	capsLacked bool // Some account has not had these caps, and never will if changes reach it in another order.
 
 	funds   map[capDay]*fund
 	wanted  map[capDay]bool // The funds that have wants.
@@ -129,6 +128,8 @@ func (g *granter) hear(a *Account, t *cycle, note receivedNote) {
 	case note.kind == noteFigures && isOfRound:
 		g.count(note)
 	case note.kind == noteFigures:
+	case note.kind == noteLacksCaps:
+		g.capsLacked = g.capsLacked || isOfRound
 	case isOfRound:
 		g.hearWants(t, note)
 	default: // While it counts, it hears from those that have yet to join.
@@ -191,7 +192,7 @@ func (g *granter) work(a *Account, t *cycle) {
 	}
 	// After a view change, an account that it waits for may never answer, and one that it has not counted may have freed room.
 	_, caps := t.Board.Caps.state()
-	stuck := !g.complete && caps != g.basis.caps && t.Now.Since(g.began) >= roundPatience
+	stuck := !g.complete && g.capsLacked && caps != g.basis.caps
 	g.isDue = g.isDue || stuck || views != g.views && (!g.complete || len(g.wanted) > 0)
 	if g.isDue && t.Now.Since(g.began) >= roundGap {
 		g.begin(a, t, views)
