@@ -143,6 +143,8 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 - [Walls and shares](walls.md): rules that never change, in the revocations' list, and why someone behind a wall is refused whatever is about all documents.
 - [One function for rights](one-function-for-rights.md): every route, list and replica asks the same decision.
 - [Matters](matters.md): settings in the policy list, why a change replaces by tag and depth, and 100,000 of them in a node.
+- [Caps](caps.md): allowances in memory, one granter, and a logged promise in place of logged grants.
+- [Bills](bills.md): a call keeps the rates of its time, and when a month is final.
 - [The details of a charge](charge-details.md): a time, a matter and four counts in the op that makes it.
 - [Single sign-on](sign-on.md): no state at the nodes, one ID for each login, and a key that cannot make an administrator.
 - [The audit log](audit-log.md): a stream for each process, and what a flood of refusals costs.

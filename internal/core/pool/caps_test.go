@@ -270,8 +270,11 @@ func (m *capModel) step() {
 func (m *capModel) changeCap(site mesh.Site) {
 	id := modelCaps[m.IntN(len(modelCaps))]
 	limit := max(m.drawn[capDate{CapKeyOf(id), m.days[site].Date()}]-30+m.Int64N(200), 0)
-	if m.IntN(8) == 0 {
+	switch m.IntN(8) {
+	case 0:
 		limit = NoLimit
+	case 1, 2:
+		limit += 5000 // Allowances are then large, and outlast the next change.
 	}
 	m.changes = append(m.changes, Cap{ID: id, Limit: limit, Version: m.Uint64()})
 	m.hear(site, len(m.changes))

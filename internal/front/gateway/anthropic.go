@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"net/http"
+	"slices"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -21,7 +22,7 @@ var Anthropic = &Dialect{
 		"tools": onlyTools([]string{"", "custom"},
 			"type", "name", "description", "input_schema", "input_examples", "strict", "cache_control", "defer_loading", "eager_input_streaming", "allowed_callers"),
 		"output_config": addsPreamble, "output_format": addsPreamble, "context_management": checkContextEdits,
-		"thread": refuseThread,
+		"thread": refuseThread, "speed": checkSpeed,
 
 		"model": nil, "stream": nil, "max_tokens": nil, "tool_choice": nil, "stop_sequences": nil, "temperature": nil, "top_k": nil, "top_p": nil,
 		"metadata": nil, "service_tier": nil, "cache_control": nil, "inference_geo": nil, "thinking": nil, "diagnostics": nil,
@@ -61,7 +62,7 @@ var blockNames = []string{
 }
 
 func checkAnthropicMessages(messages jsontext.Value, b *bounded) error {
-	return cmp.Or(onlyNames(messages, "a message", "role", "content"), each(messages, func(message block) error {
+	return cmp.Or(onlyNames(messages, "a message", "role", "content", "clear_at"), each(messages, func(message block) error {
 		return cmp.Or(each(message.Content, b.checkBlock), onlyNames(message.Content, "content", blockNames...))
 	}))
 }
@@ -142,6 +143,15 @@ func checkUncited(document block) error {
 	return onlyText(document.Content, "a document's content", "text")
 }
 
+// checkSpeed refuses the faster one, whose tokens the provider bills at a multiple.
+func checkSpeed(speed jsontext.Value, _ *bounded) error {
+	var name string
+	if json.Unmarshal(speed, &name) != nil || name != "standard" {
+		return cannotBound("a speed other than standard")
+	}
+	return nil
+}
+
 // refuseThread names the remedy, since the SDK's tool runner adds that field by itself.
 func refuseThread(jsontext.Value, *bounded) error {
 	return cannotBound("a thread that the provider keeps, which the tool runner asks for unless it is given thread: false")
@@ -166,7 +176,19 @@ type anthropicUsage struct {
 	Output     *int64 `json:"output_tokens"`
 }
 
+// stopDetails say why a model declined.
+type stopDetails struct {
+	Type     string `json:"type"`
+	Category string `json:"category"`
+}
+
+// isUnbilled is for a refusal before any output. Anthropic reports a usage for every one, and bills only those of other categories.
+func (d stopDetails) isUnbilled() bool {
+	return d.Type == "refusal" && slices.Contains([]string{"", "cyber", "cryptanalysis", "general_harms"}, d.Category)
+}
+
 type anthropicMeter struct {
+	stopped                              stopDetails
 	input, cacheWrite, cacheRead, output int64
 	counted, ended                       bool // the output has been counted since the start; and for the last time
 	thoughts                             []thought
@@ -191,12 +213,13 @@ func (m *anthropicMeter) whole(body []byte) {
 	var answer struct {
 		Usage   anthropicUsage `json:"usage"`
 		Content jsontext.Value `json:"content"`
+		Stopped stopDetails    `json:"stop_details"`
 	}
 	if json.Unmarshal(body, &answer, lenient) != nil {
 		return
 	}
 	m.add(answer.Usage)
-	m.counted, m.ended = answer.Usage.Output != nil, true
+	m.counted, m.ended, m.stopped = answer.Usage.Output != nil, true, answer.Stopped
 	_ = each(answer.Content, func(part block) error { // A thought that cannot be read is only held for more when it is replayed.
 		m.note(part)
 		return nil
@@ -210,7 +233,8 @@ func (m *anthropicMeter) event(data []byte) step {
 			Usage anthropicUsage `json:"usage"`
 		} `json:"message"`
 		Delta struct {
-			StopReason string `json:"stop_reason"`
+			StopReason string      `json:"stop_reason"`
+			Stopped    stopDetails `json:"stop_details"`
 			sealed
 		} `json:"delta"`
 		Block block          `json:"content_block"`
@@ -230,6 +254,7 @@ func (m *anthropicMeter) event(data []byte) step {
 		m.worked, m.counted, m.thoughts = true, false, event.Delta.appendThought(m.thoughts)
 	case "message_delta":
 		m.add(event.Usage)
+		m.stopped = event.Delta.Stopped
 		m.worked = m.worked || event.Usage.Output != nil && *event.Usage.Output > 0
 		m.counted, m.ended = event.Usage.Output != nil && *event.Usage.Output == m.output, event.Delta.StopReason != ""
 	case "message_stop":
@@ -243,7 +268,7 @@ func (m *anthropicMeter) reading() reading {
 	read := reading{worked: m.worked, answered: m.answered, thoughts: m.thoughts, onlyReasoning: len(m.thoughts) > 0 && !m.answered}
 	if m.counted && m.ended && max(m.input, m.cacheWrite, m.cacheRead) <= maxTokens {
 		read.count(m.input+m.cacheWrite+m.cacheRead, m.output, 0)
-		read.cached = cached{Read: m.cacheRead, Write: m.cacheWrite}
+		read.cached, read.unbilled = cached{Read: m.cacheRead, Write: m.cacheWrite}, m.stopped.isUnbilled()
 	}
 	return read
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 )
@@ -14,7 +15,10 @@ func TestWhatHasNoBoundIsRefused(t *testing.T) {
 			`"messages":[{"content":[{"type":"text","type":"image_url"}]}]`, `"messages":[{"role":"user"},{"content":[],"Content":[{"type":"image_url"}]}]`,
 			`"messages":[{"content":[{"type":"text","Type":"image_url"}]}]`, `"tools":[{"function":{"name":"f"},"type":"function","TYPE":"web_search"}]`,
 		},
-		Responses: {`"max_output_tokens":0`, `"max_output_tokens":"9"`, `"max_tokens":9`},
+		Responses: {`"max_output_tokens":0`, `"max_output_tokens":"9"`, `"max_tokens":9`,
+			`"tools":[{"type":"namespace","tools":[{"type":"web_search"}]}]`, `"tools":[{"type":"namespace","tools":[{"type":"function","tools":[]}]}]`,
+			`"input":[{"type":"configuration_update","reasoning":{"mode":"pro"}}]`, `"input":[{"type":"configuration_update","id":"stored"}]`,
+		},
 		Anthropic: {
 			`"context_management":{"edits":[{"type":"compact_20260112"}]}`, `"context_management":{"Edits":[]}`,
 			`"messages":[{"content":[{"type":"search_result","source":"s","citations":{"enabled":true}}]}]`,
@@ -24,7 +28,7 @@ func TestWhatHasNoBoundIsRefused(t *testing.T) {
 			`"messages":[{"content":[{"type":"document"}]}]`, `"messages":[{"content":[{"type":"tool_result","content":[{"type":"image"}]}]}]`,
 			`"messages":[{"Content":[{"type":"image"}]}]`, `"messages":[{"content":[{"type":"tool_result","Content":[{"type":"image"}]}]}]`,
 			`"system":[{"type":"text","Type":"image"}]`, `"tools":[{"Type":"code_execution_20250522"}]`,
-			`"system":[{"type":"image"}]`, `"tools":[{"type":"code_execution_20250522"}]`, `"mcp_servers":[]`, `"container":"c"`, `"max_tokens":-1`,
+			`"system":[{"type":"image"}]`, `"tools":[{"type":"code_execution_20250522"}]`, `"mcp_servers":[]`, `"container":"c"`, `"speed":"fast"`, `"max_tokens":-1`,
 			`"messages":[{"content":[{"type":"document","source":{"type":"base64","media_type":"application/pdf","data":"a"}}]}]`,
 			`"messages":[{"content":[{"type":"document","source":{"type":"text","media_type":"text/plain","data":"a","Type":"url"}}]}]`,
 			`"messages":[{"content":[{"type":"document","source":{"type":"text","media_type":"text/plain","data":"a"},"citations":{"enabled":true}}]}]`,
@@ -155,6 +159,38 @@ func TestARequestHasOnlySoManyFields(t *testing.T) {
 		body := `{"model":"m","messages":[` + strings.TrimSuffix(strings.Repeat(`{"role":"user","content":"a"},`, messages), ",") + `]}`
 		if _, err := OpenAI.bound([]byte(body)); (err == nil) != passes {
 			t.Errorf("%d messages: %v", messages, err)
+		}
+	}
+}
+
+func TestToolsAndSettingsThatTheRequestsLengthBoundsArePassed(t *testing.T) {
+	for dialect, requests := range map[*Dialect][]string{
+		Responses: {
+			`"tools":[{"type":"function","name":"f","async":true},{"type":"namespace","name":"n","tools":[{"type":"function","name":"g"}]}]`,
+			`"input":[{"type":"function_call","arguments":"{}","async":false},{"type":"configuration_update","reasoning":{"effort":"low"}}]`,
+		},
+		Anthropic: {`"speed":"standard"`, `"messages":[{"role":"system","content":"Be brief.","clear_at":"next_user_message"}]`},
+	} {
+		for _, request := range requests {
+			if _, err := dialect.bound([]byte(`{"model":"m",` + request + `}`)); err != nil {
+				t.Errorf("%s: %v", request, err)
+			}
+		}
+	}
+}
+
+func TestARefusalCostsWhatAnthropicBillsForIt(t *testing.T) {
+	for _, c := range []struct {
+		category       string
+		output, tokens int64
+	}{{`null`, 0, 0}, {`"general_harms"`, 0, 0}, {`"bio"`, 0, 9}, {`"cyber"`, 2, 11}} {
+		stop := `"stop_reason":"refusal","stop_details":{"type":"refusal","category":` + c.category + `}`
+		usage := fmt.Sprintf(`"usage":{"input_tokens":9,"output_tokens":%d}`, c.output)
+		var whole, streamed anthropicMeter
+		whole.whole([]byte(`{"content":[],` + stop + `,` + usage + `}`))
+		streamed.event([]byte(`{"type":"message_delta","delta":{` + stop + `},` + usage + `}`))
+		if a, b := whole.reading().price(99), streamed.reading().price(99); a.tokens != c.tokens || b != a {
+			t.Errorf("%+v costs %v whole, and %v streamed", c, a, b)
 		}
 	}
 }

@@ -23,6 +23,7 @@ type reading struct {
 	worked        bool   // the model has begun some output, if only reasoning
 	answered      bool   // it has shown words, or called a tool
 	turnedAway    bool   // the provider gave an error by which it refuses a call
+	unbilled      bool   // the model declined, in a way that its provider does not bill if there was no output
 
 	thoughts      []thought // that the answer has
 	onlyReasoning bool      // all of the output was that
@@ -53,6 +54,8 @@ const believedExcess = 10_000_000
 // price is the usage, if that can be true; nothing for a refusal before any output; and otherwise all that was held.
 func (r reading) price(held int64) outcome {
 	switch usage := r.input + r.output; {
+	case r.unbilled && !r.worked && r.output == 0:
+		return outcome{refused, 0}
 	case r.hasUsage() && usage <= held+believedExcess:
 		return outcome{reported, usage}
 	case r.turnedAway && !r.worked && r.output == 0:

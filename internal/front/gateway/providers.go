@@ -54,7 +54,8 @@ func (p Provider) checkModel(dialect, model string) error {
 	if isFineTuned {
 		base, _, _ = strings.Cut(base, ":")
 	}
-	searches := strings.Contains(base, "search") || strings.Contains(base, ":online")
+	// That one name has the letters, and does not search.
+	searches := strings.Contains(strings.ReplaceAll(base, "rosalind-research", ""), "search") || strings.Contains(base, ":online")
 	if routed := strings.ContainsAny(base, "/:@"); searches || routed && !p.onLoopback {
 		return errMaySearch(dialect, model)
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/sha256"
+	"fmt"
 	"strings"
 
 	"github.com/go-json-experiment/json"
@@ -40,6 +41,7 @@ type item struct {
 	Output    jsontext.Value `json:"output"`
 	Arguments *string        `json:"arguments"`
 	Input     *string        `json:"input"`
+	Reasoning jsontext.Value `json:"reasoning"`
 	encrypted
 }
 
@@ -58,7 +60,7 @@ func (e encrypted) appendThought(thoughts []thought) []thought {
 func checkItems(input jsontext.Value, b *bounded) error {
 	return cmp.Or(each(input, b.checkItem), onlyNames(input, "an item of the input",
 		"type", "id", "status", "role", "content", "phase", "call_id", "name", "namespace", "caller", "arguments", "parsed_arguments", "input", "output",
-		"summary", "encrypted_content"))
+		"summary", "encrypted_content", "async", "reasoning"))
 }
 
 var errStoredReasoning = problem.New(problem.BadRequest, "Quillmesh must know the most that a call can cost, and cannot for reasoning without its encrypted_content: "+
@@ -66,6 +68,11 @@ var errStoredReasoning = problem.New(problem.BadRequest, "Quillmesh must know th
 
 // checkItem allows an item that brings its own words. The provider would look up any other by its ID.
 func (b *bounded) checkItem(it item) error {
+	if isGiven(it.Reasoning) {
+		if err := checkReasoning(it.Reasoning, b); err != nil {
+			return err
+		}
+	}
 	var isInline bool
 	switch it.Type {
 	case "", "message":
@@ -76,6 +83,9 @@ func (b *bounded) checkItem(it item) error {
 		isInline = it.Input != nil
 	case "function_call_output", "custom_tool_call_output":
 		isInline = isGiven(it.Output)
+	case "configuration_update":
+		isInline = isGiven(it.Reasoning)
+		b.input += preambleTokens
 	case "reasoning":
 		if isInline = it.Seal != ""; !isInline {
 			return errStoredReasoning
@@ -117,7 +127,7 @@ func checkIncluded(included jsontext.Value, b *bounded) error {
 
 // checkReasoning refuses the mode in which a model works several times over, since the cap is for each of those.
 func checkReasoning(value jsontext.Value, _ *bounded) error {
-	var reasoning map[string]string
+	var reasoning map[string]any
 	if err := json.Unmarshal(value, &reasoning); err != nil {
 		return err
 	}
@@ -125,8 +135,8 @@ func checkReasoning(value jsontext.Value, _ *bounded) error {
 		switch name {
 		case "effort", "summary", "generate_summary", "context":
 		case "mode":
-			if setting != "" && setting != "standard" {
-				return cannotBound("reasoning in the mode %.40q", setting)
+			if setting != nil && setting != "" && setting != "standard" {
+				return cannotBound("reasoning in the mode %.40q", fmt.Sprint(setting))
 			}
 		default:
 			return cannotBound("the field %.40q of reasoning", name)
@@ -142,9 +152,15 @@ func checkBackground(wanted jsontext.Value, _ *bounded) error {
 	return nil
 }
 
+// checkResponsesTools allows the agent's own, alone or in a namespace. One that is async is still run by the agent.
 func checkResponsesTools(tools jsontext.Value, b *bounded) error {
-	return onlyTools([]string{"function", "custom"},
-		"type", "name", "description", "parameters", "strict", "format", "output_schema", "defer_loading", "allowed_callers")(tools, b)
+	names := []string{"type", "name", "description", "parameters", "strict", "format", "output_schema", "defer_loading", "allowed_callers", "async"}
+	type namespace struct {
+		Tools jsontext.Value `json:"tools"`
+	}
+	return cmp.Or(onlyTools([]string{"function", "custom", "namespace"}, append(names, "tools")...)(tools, b), each(tools, func(n namespace) error {
+		return cmp.Or(onlyTypes(n.Tools, "a tool", "function", "custom"), onlyNames(n.Tools, "a tool", names...))
+	}))
 }
 
 // checkToolChoice refuses one that names a tool of the provider's own.

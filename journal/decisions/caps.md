@@ -1,0 +1,50 @@
+# Caps are allowances in memory, counted in rounds
+
+Status: stands.
+
+**The problem.** In a trial, one looping agent took 12.7 million tokens in 209 s, and stopped all the others. A budget binds one document, and so one shard. An agent or a matter spends in any of 192 accounts, which do not wait for each other.
+
+**The law.** One account, the granter, knows a bound on what each account will ever have drawn under a cap on a date. It grants only while the bounds add up to no more than the cap. An account draws only up to its allowance.
+
+## Designs
+
+| design | an edit waits | a crash strands | in the logs |
+| --- | --- | --- | --- |
+| a hold at a home shard | always, 80 to 160 ms | the hold, until it expires | two entries an edit |
+| 192 quotas for each cap | for most calls: 100,000 gives each 520 tokens | nothing | a give and a take for each |
+| logged grants, with a term for each change of a cap | at its first use of a shard each day | nothing | six kinds of op; 192 entries for each change; a row for each cap in each book |
+| **allowances in memory, and rounds (chosen)** | at its first use of a shard, unless it used that shard the day before | nothing | one kind of op; 192 entries for a round of all caps; six numbers in each book |
+
+We began with the third, which had [a model](caps-logged-grants.patch) with 13 planted bugs. Its study had ruled out room that is leased to memory: after a crash "nobody can prove it unspent". That was a wrong guess. Every book must count each site's draws anyway, or a cap that is set at noon could not count the morning. So what is spent is always in the logs, and the only thing to make durable is a promise not to use old grants. That is a ballot, as in a view change. Then the granter keeps nothing on disk, needs no thirds, no shifts and no rule for overdrafts, and a grant waits for no commit.
+
+We also tried on paper to do without the logged promise, and let a view fence an account. Two granters can then each count one shard before its view change and another after, and both complete.
+
+Rules that are easy to miss:
+
+- **A recount stops nobody.** An account takes its allowances into the next round, and reports them as its bound. So a change of one cap, or the loss of the granter, delays only those who run out meanwhile.
+- **The policy list's gate is not enough.** It lets a message pass once the receiver has all that is *confirmed*. A cap that is still spreading could be counted by the granter and unknown to the account, which would go on spending under none. So a recount names the digest of the granter's caps, and an account joins only if it has had that digest.
+- **A cap may start overdrawn.** Nothing is spent before a grant, not even what an older hold frees.
+- **The tail counts only what it draws.** What it frees may be cut.
+- **A refusal needs a recall that began after the request came.** Otherwise tokens that were released at one site could not be spent at another straight away. So a 429 from a cap takes up to two round trips to the granter, which also slows a looping agent. A paused one is refused without them.
+- **A recall goes to all of a shard's sites,** since any may have ended a hold that another made.
+- **The next day's first allowance is asked for today.** The study expected 5.6% of Peak's edits to wait in the first 5 s after midnight. Now none does.
+
+## Checks
+
+The model is `TestNoWalkPassesOrStrandsACap`. It runs the real accounts over logs that are only lists, and so needs no second copy of the rules. It has what the first model left out: midnight, refunds, and two caps on one edit. 1,000 walks made 34,309 draws under a cap, passed none, and could each then spend all that was left, with a site away or not. It has no restores and no clocks that go back; the simulator has the second.
+
+In the simulator (`TestCapsUnderFaults`), 600 seeds had 2,211 days on which a cap was all but used up, and 536 edits that spent all the rest of one, 210 of them with a site lost. No cap was passed. One seed, 492, failed for another reason: a replaced process stopped with the message for a disk that was given up.
+
+MUTANTS
+
+## Cost
+
+FIGURES
+
+A paid edit under no cap has no more waits or messages. It adds to one or two rows of the day's draws at each replica, and 8 bytes to its entry if its document is in a matter.
+
+## What is left
+
+- One granter serves all caps, at the first site. An agent's first use of a shard at the farthest site waits 240 ms more. An agent that roams over all shards pays that up to 64 times, on its first day.
+- The first request under a cap that has just changed waits for a round: about 0.5 s. While caps change at several sites at once, without a pause, no round completes, since no two nodes have had the same digest. A recount could name the changed versions instead.
+- A hold that a restore brings back stands (`caps-1`), and charges from before format 13 are not counted (`caps-2`).
