@@ -34,6 +34,7 @@ var described = []struct {
 	{Error{}, []any{rest.ProblemAnswer{}}},
 	{EventPage{}, []any{rest.EventsAnswer{}}},
 	{Found{}, []any{rest.SearchAnswer{}}},
+	{Hits{}, []any{rest.FindAnswer{}}},
 	{HistoryEntry{}, []any{rest.HistoryEntry{}}},
 	{HoldPage{}, []any{rest.HoldsAnswer{}}},
 	{Hold{}, []any{rest.ReserveAnswer{}}},

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 
+	"quillmesh.dev/quillmesh/internal/node/index"
 	"quillmesh.dev/quillmesh/internal/node/seal"
 )
 
@@ -45,7 +46,7 @@ func (n *Node) RestoreDisk(label string) error {
 
 // DiskBytes is the size of all the node's files.
 func (n *Node) DiskBytes() (int64, error) {
-	_, total, err := matchingFiles(n.Data, "*")
+	_, total, err := matchingFiles(n.Data, "*", "")
 	return total, err
 }
 
@@ -63,8 +64,9 @@ var LargeValues = strings.Repeat("[0-9a-f]", 16)
 
 // Corrupt flips one byte in the files whose names match pattern, such as "*.sst" or "*", and
 // returns the file's path. The seed picks the byte, each being as likely as any other.
+// It passes over the index of words, which a node simply makes again.
 func (n *Node) Corrupt(pattern string, seed uint64) (string, error) {
-	files, total, err := matchingFiles(n.Data, pattern)
+	files, total, err := matchingFiles(n.Data, pattern, filepath.Join(n.Data, index.Folder))
 	if err != nil {
 		return "", err
 	}
@@ -99,8 +101,11 @@ type file struct {
 	size int64
 }
 
-func matchingFiles(dir, pattern string) (files []file, total int64, err error) {
+func matchingFiles(dir, pattern, except string) (files []file, total int64, err error) {
 	err = filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+		if path == except {
+			return fs.SkipDir
+		}
 		if err != nil || !entry.Type().IsRegular() {
 			return err
 		}

@@ -18,6 +18,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/ops/heavy"
 	"quillmesh.dev/quillmesh/internal/ops/past"
 	"quillmesh.dev/quillmesh/internal/ops/reviews"
+	"quillmesh.dev/quillmesh/internal/ops/search"
 	"quillmesh.dev/quillmesh/internal/ops/sheets"
 	"quillmesh.dev/quillmesh/internal/ops/tokens"
 	"quillmesh.dev/quillmesh/internal/ops/watch"
@@ -38,6 +39,7 @@ type Service struct {
 	Word    *word.Ops
 	Tokens  *tokens.Ops
 	Admin   *admin.Ops
+	Search  *search.Ops
 }
 
 // Start starts a node. The caller must Close that.
@@ -46,12 +48,13 @@ func Start(config node.Config) (_ *Service, err error) {
 	if s.Node, err = node.Start(config, s.attach); err != nil {
 		return nil, err
 	}
-	s.Table = dispatch.NewTable(s.Node.Runtime, s.Node, s.Node.Policy(), s.Docs, s.Watch, s.Follow, s.Reviews, s.Past, s.Sheets, s.Word, s.Tokens, s.Admin)
+	s.Table = dispatch.NewTable(s.Node.Runtime, s.Node, s.Node.Policy(), s.Docs, s.Watch, s.Follow, s.Reviews, s.Past, s.Sheets, s.Word, s.Tokens, s.Admin, s.Search)
 	if !s.Table.Complete() {
 		panic("an operation was declared for a part that is not in the table")
 	}
 	s.Node.Go(s.Admin.FollowRetention)
 	s.Node.Go(s.Admin.KeepEndingErasedHolds)
+	s.Node.Go(s.Search.KeepIndexing)
 	return s, nil
 }
 
@@ -66,9 +69,10 @@ func (s *Service) attach(n *node.Runtime) {
 	s.Word = word.New(n, work, s.Docs, s.Past)
 	s.Sheets = sheets.New(n, work, s.Docs, s.Reviews, s.Past, s.Word)
 	s.Admin = admin.New(n, s.Tokens)
+	s.Search = search.New(n, work, s.Word.ToCheck)
 }
 
 // Metrics are those of the node and of the parts.
 func (s *Service) Metrics() []prometheus.Collector {
-	return append(slices.Concat(s.Watch.Metrics(), s.Follow.Metrics()), s.Node.Metrics())
+	return append(slices.Concat(s.Watch.Metrics(), s.Follow.Metrics(), s.Search.Metrics()), s.Node.Metrics())
 }

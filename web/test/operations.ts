@@ -29,6 +29,7 @@ const operations: Record<string, () => Promise<unknown>> = {
   resolve: () => review.resolve("root:1"),
   reopenComment: () => review.reopen("root:1"),
   setTitle: () => client.setTitle(doc, "Lease"),
+  setSeen: () => client.markSeen(doc, base),
   setBudget: () => client.changeSetting(`${path}/budget`, { method: "PUT", body: { limit: 500 } }),
   placeLegalHold: () => client.changeSetting(`${path}/legal-hold`, { method: "PUT" }),
   liftLegalHold: () => client.changeSetting(`${path}/legal-hold`, { method: "DELETE" }),

@@ -18,6 +18,7 @@ OPERATIONS: dict[str, Callable[[Client], object]] = {
     "reject": lambda c: c.reject(DOC, SCENE["listed"]),
     "comment": lambda c: c.comment(DOC, base=BASE, from_=0, to=3, text="Why?"),
     "resolve": lambda c: c.resolve(DOC, "root:1"),
+    "setSeen": lambda c: c.set_seen(DOC, version=BASE),
     "reserve": lambda c: c.reserve(DOC, tokens=7, ttl_ms=600_000),
     "release": lambda c: c.release(DOC, SCENE["reservation"]),
     "setMatter": lambda c: c.set_matter(DOC, {"title": "Lease"}),

@@ -13,7 +13,7 @@ import (
 var pythonOperations = []string{
 	"me", "pool", "listDocuments", "createDocument", "read", "outline", "search", "readClause", "edit", "replace", "reserve", "release",
 	"listSuggestions", "accept", "reject", "listConflicts", "listComments", "comment", "resolve", "listHistory", "listToCheck",
-	"listMatters", "matter", "filing", "events", "seen", "setSeen",
+	"listMatters", "matter", "filing", "events", "searchDocuments", "seen", "setSeen",
 }
 
 func (api description) python() []byte {

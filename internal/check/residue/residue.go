@@ -23,7 +23,7 @@ type Form string
 
 const (
 	Plain   Form = "plain" // in a file's bytes
-	InTable Form = "table" // in a value of one of Pebble's tables, live or dead
+	InTable Form = "table" // in a key or a value of one of Pebble's tables, live or dead
 	InZstd  Form = "zstd"  // in a segment of history, or in a large edit
 	InImage Form = "image" // in the image of a text
 )
@@ -96,6 +96,9 @@ func (s *search) table(content []byte) {
 	}
 	defer it.Close()
 	for row := it.First(); row != nil; row = it.Next() {
+		if bytes.Contains(row.K.UserKey, []byte(s.words)) {
+			s.note(InTable)
+		}
 		value, _, _ := row.Value(nil)
 		if _, n := binary.Uvarint(value); n > 0 { // The store puts a value's length before it.
 			s.value(value[n:], InTable)

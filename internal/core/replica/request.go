@@ -28,6 +28,7 @@ type (
 	Summaries   = service.Summaries
 	Changes     = service.Changes
 	Announce    = service.Announce
+	Glance      = service.Glance
 	Seen        = service.Seen
 	Ledger      = service.Ledger
 	Totals      = service.Totals

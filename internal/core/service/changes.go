@@ -16,6 +16,8 @@ type Changes struct {
 	document.ChangeQuery
 	// Now asks for no changes, but for the present place. That has all that was acknowledged before, unless the other sites are slow to say.
 	Now bool
+	// OwnSite has Now give this replica's place at once, without asking the other sites.
+	OwnSite bool
 }
 
 // nowWithin is how long a request for the present place waits for the other sites. An earlier place only brings more events.
@@ -51,7 +53,7 @@ func (q *Changes) try(s *Service, c *call) *problem.Error {
 	asked, reset := document.Timeline(query.After.Timeline), false
 	switch {
 	case q.Now:
-		if log.Heard() != 0 && s.now().Sub(c.arrived) < nowWithin && !s.sureFor(c) {
+		if !q.OwnSite && log.Heard() != 0 && s.now().Sub(c.arrived) < nowWithin && !s.sureFor(c) {
 			return errUnsure
 		}
 		query.After = present

@@ -16,7 +16,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
-// Request is one of *Edit, *Import, *Verdict, *Create, *Read, *History, *Staleness, *Barrier, *List, *Summaries, *Changes, *Announce, *Seen, *Ledger, *Totals, *Holds, *PoolRequest, *Get, *Set, *Erase, *Lapsed and *Decisions.
+// Request is one of *Edit, *Import, *Verdict, *Create, *Read, *Glance, *History, *Staleness, *Barrier, *List, *Summaries, *Changes, *Announce, *Seen, *Ledger, *Totals, *Holds, *PoolRequest, *Get, *Set, *Erase, *Lapsed and *Decisions.
 // Each gets exactly one Answer, within Config.Patience, unless the replica is thrown away.
 type Request interface {
 	// try answers the request or logs an entry for it, and returns nil;
@@ -182,6 +182,7 @@ type Answer struct {
 	IDsGivenUp bool // an override may have given up some of the document's, and so some of its Verdicts
 
 	ChangePage *ChangePage
+	Glimpse    *Glimpse
 
 	Reading   *Reading
 	Past      *Past

@@ -4,6 +4,8 @@ import (
 	"bytes"
 
 	"quillmesh.dev/quillmesh/internal/core/structure/numbering"
+	"quillmesh.dev/quillmesh/internal/core/structure/stored"
+	"quillmesh.dev/quillmesh/internal/core/text"
 )
 
 // A heading is what a line says of itself, or what the document's structure says of it. Its rank is 0 if it is none.
@@ -36,6 +38,15 @@ func (h heading) levelsBelow(earlier numbering.Label) (levels int, isInList bool
 
 // maxParagraphs bounds the memory that labels take. A question that needs more treats the text as plain.
 const maxParagraphs = 200_000
+
+// LabelAt is the computed number of the paragraph at an offset, if it has one. Its caller must have a turn at heavy work.
+func LabelAt(r *text.Reader, v *stored.Version, offset int) string {
+	t := scan{Reader: r, version: v, beginHeavy: func() error { return nil }}
+	if t.useStructure(offset + 1); t.structure == nil {
+		return ""
+	}
+	return t.structure.Label(offset)
+}
 
 // useStructure prepares the labels up to an offset, if the text has any. A label depends on all the paragraphs before it.
 func (t *scan) useStructure(upTo int) {

@@ -16,6 +16,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/ops/follow"
 	"quillmesh.dev/quillmesh/internal/ops/past"
 	"quillmesh.dev/quillmesh/internal/ops/reviews"
+	"quillmesh.dev/quillmesh/internal/ops/search"
 	"quillmesh.dev/quillmesh/internal/ops/sheets"
 	"quillmesh.dev/quillmesh/internal/ops/spend"
 	"quillmesh.dev/quillmesh/internal/ops/tokens"
@@ -132,6 +133,9 @@ func newServer(ctx context.Context, n fake, options Options) *server {
 	docs.SeenOp.Substitute(t, answersNothing[docs.Seen, string])
 	docs.SetSeenOp.Substitute(t, answersNothing[docs.Seen, string])
 	follow.PageOp.Substitute(t, func(ctx context.Context, _ follow.Query) (follow.Page, error) { return quietStream{}.Take(ctx) })
+	search.WordsOp.Substitute(t, answersNothing[search.Query, search.Hits])
+	search.NeedsOp.Substitute(t, answersNothing[search.Needs, search.Names])
+	search.OpenOp.Substitute(t, func(context.Context, []string) (search.Counts, error) { return search.Counts{IsOff: true}, nil })
 	follow.AnnounceOp.Substitute(t, answersNothing[string, none])
 	follow.StreamOp.Substitute(t, func(context.Context, follow.Query) (follow.Stream, error) { return quietStream{}, nil })
 	tokens.PoolOp.Substitute(t, n.Pool)

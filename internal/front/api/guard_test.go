@@ -77,6 +77,7 @@ func needsProvider(pattern string) bool { return strings.HasPrefix(pattern, "POS
 var endpoints = []endpoint{
 	{"GET /v1/docs", "", "", "ream"},
 	{"GET /v1/events", "", "", "ream"},
+	{"GET /v1/search", "?q=zzwords", "", "ream"},
 	{"GET /v1/docs/{doc}/seen", "?author=$ID", "", "ream"},
 	{"PUT /v1/docs/{doc}/seen", "?author=$ID", `{"version":"v1"}`, "ream"},
 	{"PUT /v1/docs/{doc}", "", "", "em"},

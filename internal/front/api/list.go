@@ -6,13 +6,15 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/ops/docs"
+	"quillmesh.dev/quillmesh/internal/ops/search"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
 type listAnswer struct {
-	Docs  []listed `json:"docs"`
-	Next  string   `json:"next,omitzero" jsonschema:"the after of the next page; absent on the last"`
-	Stale bool     `json:"stale"`
+	Docs    []listed `json:"docs"`
+	Next    string   `json:"next,omitzero" jsonschema:"the after of the next page; absent on the last"`
+	Partial bool     `json:"partial,omitzero" jsonschema:"some documents are still to be counted, so open and needs may be out of date: ask again shortly"`
+	Stale   bool     `json:"stale"`
 }
 
 const (
@@ -25,13 +27,13 @@ const (
 var errListsQueued = problem.New(problem.Overloaded, "you have too many lists of documents under way: try again shortly")
 
 var documentsParameters = append(slices.Clone(listParameters), parameter{"q", "string", "words that must all be in the name or the title, in any case"},
-	parameter{"matter", "string", "only this matter's documents"}, meParameter, freshParameter)
+	parameter{"matter", "string", "only this matter's documents"}, needsParameter, meParameter, freshParameter)
 
 func (s *server) list(c *call) error {
 	q := c.query()
 	limit, after, words := q.pageSize(), q.Get("after"), strings.Fields(folded(q.Get("q")))
 	matter := q.matter()
-	q.refuseUnbuilt("needs", "follow /v1/events with to=me and team=me, or go by unseen in this list")
+	needsMe := q.isMe("needs")
 	if len(words) > 20 {
 		q.refuse("q may have up to 20 words")
 	}
@@ -42,14 +44,14 @@ func (s *server) list(c *call) error {
 	if len(words) > 0 {
 		candidates = mostSearched
 	}
-	summaries, next, err := s.summariesInSlot(c, matter, after, candidates)
+	summaries, next, partial, err := s.summariesInSlot(c, matter, after, candidates, needsMe)
 	if err == nil {
 		err = c.chargeAnswer(len(summaries) * summaryBytes)
 	}
 	if err != nil {
 		return err
 	}
-	answer := listAnswer{Next: next}
+	answer := listAnswer{Next: next, Partial: partial}
 	for _, summary := range summaries {
 		if doc := s.listedOf(summary); doc.matches(words) && c.who.sees(doc.Name) { // A wall may have come meanwhile.
 			answer.Docs = append(answer.Docs, doc)
@@ -58,38 +60,45 @@ func (s *server) list(c *call) error {
 	if len(answer.Docs) > limit {
 		answer.Docs, answer.Next = answer.Docs[:limit], answer.Docs[limit-1].Name
 	}
+	if err := c.addOpen(&answer); err != nil {
+		return err
+	}
 	answer.Stale = c.stale()
 	return c.reply(answer)
 }
 
 // summariesInSlot makes one list at a time for each name, since every shard works on it, ahead of the edits that come meanwhile.
-func (s *server) summariesInSlot(c *call, matter, after string, limit int) (summaries []docs.Summary, next string, err error) {
+func (s *server) summariesInSlot(c *call, matter, after string, limit int, needsMe bool) (summaries []docs.Summary, next string, partial bool, err error) {
 	me, err := c.me()
 	if err != nil {
-		return nil, "", err
+		return nil, "", false, err
 	}
 	ctx, cancel := c.req.Deadline()
 	defer cancel()
 	freeSlot, err := s.docLists.Take(ctx, c.who.name())
 	if err != nil {
-		return nil, "", errListsQueued
+		return nil, "", false, errListsQueued
 	}
 	defer freeSlot()
 	var names []string
 	var more bool
-	if matter == "" {
+	if needsMe {
+		var found search.Names
+		found, err = c.namesThatNeedMe(matter, after, limit)
+		names, next, partial = found.Docs, found.Next, found.Partial
+	} else if matter == "" {
 		names, more, err = c.visibleDocs(after, limit)
 	} else {
 		names, more, err = s.docsOfMatter(c, matter, after, limit)
 	}
 	if err != nil {
-		return nil, "", err
+		return nil, "", false, err
 	}
 	if more {
 		next = names[len(names)-1]
 	}
 	summaries, err = docs.SummariesForOp.Do(&c.req, docs.SummaryQuery{Docs: names, Reader: me})
-	return summaries, next, err
+	return summaries, next, partial, err
 }
 
 // visibleDocs gives, in order, up to limit of the caller's documents that sort beyond after.

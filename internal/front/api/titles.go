@@ -12,15 +12,17 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/setting"
 	"quillmesh.dev/quillmesh/internal/ops/admin"
 	"quillmesh.dev/quillmesh/internal/ops/docs"
+	"quillmesh.dev/quillmesh/internal/ops/search"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
 type listed struct {
-	Name    string    `json:"name"`
-	Title   string    `json:"title,omitzero"`
-	Changed time.Time `json:"changed,omitzero" jsonschema:"the latest time of any edit, suggestion, comment or title"`
-	Matter  string    `json:"matter,omitzero"`
-	Unseen  *bool     `json:"unseen,omitzero" jsonschema:"in a list: it has changed since the caller's place in it, or they have none"`
+	Name    string       `json:"name"`
+	Title   string       `json:"title,omitzero"`
+	Changed time.Time    `json:"changed,omitzero" jsonschema:"the latest time of any edit, suggestion, comment or title"`
+	Matter  string       `json:"matter,omitzero"`
+	Unseen  *bool        `json:"unseen,omitzero" jsonschema:"in a list: it has changed since the caller's place in it, or they have none"`
+	Open    *search.Open `json:"open,omitzero" jsonschema:"in a list: what waits in it"`
 }
 
 func (s *server) listedOf(summary docs.Summary) listed {

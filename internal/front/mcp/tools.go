@@ -33,6 +33,7 @@ func (s server) addTools() {
 	add(s, tool("list_documents", "List the documents, with their titles. The other tools take a document's name.", reads), list)
 	add(s, tool("events", "List which documents have changed since your last call, and how; or the comments that mention you. "+
 		"An event has no words: use review or history for those. After the kind reset, list the documents again.", reads), events)
+	add(s, tool("search_documents", "Find the documents whose text has some words, with one place in each.", reads), searchDocuments)
 	add(s, tool("outline", "List a document's headings and numbered clauses, with the range of each. Start with depth 1, then narrow with from and to.", reads), outline)
 	add(s, tool("search", "Find literal words in a document. Gives each place with its surroundings and its heading.", reads), search)
 	add(s, tool("clause", "Read a clause, or a range, with its numbers, notes, comments and pending changes. Quote only from its paragraphs' text.", reads), readClause)

@@ -67,12 +67,16 @@ func (t *Table) RefiledIn(doc string) string {
 	return ""
 }
 
-// DocsFiledIn lists, in order, the documents that have been refiled, and for which MatterOf gives a matter.
-func (t *Table) DocsFiledIn(matter string) (docs []string) {
+// DocsFiledIn lists, in order, the documents that have been refiled, and for which MatterOf gives one of some matters.
+func (t *Table) DocsFiledIn(matters ...string) (docs []string) {
+	matters = slices.Sorted(slices.Values(matters))
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	for doc, values := range t.settings.filings {
-		if !values.OnlyNarrow() && values[0].Is == matter {
+		if values.OnlyNarrow() {
+			continue
+		}
+		if _, isWanted := slices.BinarySearch(matters, values[0].Is); isWanted {
 			docs = append(docs, doc)
 		}
 	}

@@ -74,8 +74,11 @@ func (s Size) divided() int { return int(s) - outsideHeap - int(s)/16 }
 // Store is what the store may use beyond its least: a thirty-second of what the budget has over 512 MiB.
 func (s Size) Store() int { return max(int(s)-512<<20, 0) / 32 }
 
+// Index is what the index of words may use beyond its least.
+func (s Size) Index() int { return s.Store() / 2 }
+
 // Heap is the limit for the Go runtime. What the shares leave of it is the collector's room for garbage.
-func (s Size) Heap() int { return s.divided() - s.Store() }
+func (s Size) Heap() int { return s.divided() - s.Store() - s.Index() }
 
 // Shares are the limits of a node's parts, in bytes. Documents' records and jobs get amounts in proportion to Documents.
 // The collector has what the parts are not using. One client cannot fill them all at once.

@@ -4,6 +4,7 @@ import { GivenUp, isFinal, neverSet, Problem, routeOf, Uncertain, typistMark } f
 import type { Slice } from "../api/structure";
 import { Batcher } from "./batcher";
 import { EventParser } from "./events";
+import type { Hits, SearchOptions } from "./search";
 import { type DocEvent, type EventOptions, type EventPage, eventQuery, type Followed } from "./follow";
 import { type Call, Link, own, OwnError, type Query } from "./link";
 import { Lookout, overdueInWatchMs, Overtaken } from "./lookout";
@@ -457,6 +458,21 @@ export class Client {
       }
       throw new Error("the node ended the stream");
     }, signal);
+  }
+
+  /** One page of the documents whose agreed text has all the words. Quotation marks ask for a phrase. */
+  searchDocuments(words: string, options: SearchOptions = {}, signal?: AbortSignal): Promise<Hits> {
+    return this.call("/v1/search", { query: { ...options, q: words, fresh: this.written.size > 0 || undefined } }, signal);
+  }
+
+  /** The caller's place in a document, if they have one. `author` says who that is, without security. */
+  async seen(doc: string, author?: string): Promise<string | undefined> {
+    return (await this.call<{ version?: string }>(`${docPath(doc)}/seen`, { query: { author } })).version;
+  }
+
+  /** Moves that place on, to include a version. */
+  async markSeen(doc: string, version: string, author?: string): Promise<void> {
+    await this.call(`${docPath(doc)}/seen`, { method: "PUT", query: { author }, body: { version } });
   }
 
   /** One page of what has changed in any document since a cursor. */

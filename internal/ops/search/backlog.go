@@ -1,0 +1,298 @@
+package search
+
+import (
+	"context"
+	"encoding/json"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/core/change"
+	"quillmesh.dev/quillmesh/internal/core/document"
+	"quillmesh.dev/quillmesh/internal/core/replica"
+	"quillmesh.dev/quillmesh/internal/core/view"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/loop"
+)
+
+// mostWaiting is for each shard. Further changes stay in the shard's own index of changes, until there is room.
+const mostWaiting = 256
+
+// namesAtOnce leaves room for changes, while the documents that were there before are listed.
+const namesAtOnce = mostWaiting / 2
+
+// bearing are the kinds of change that can alter a document's entry.
+var bearing = change.KindsOf(change.Created, change.Changed, change.Turn, change.Erased)
+
+// backlog is what the index lacks of one shard.
+type backlog struct {
+	shard mesh.Shard
+
+	reading sync.Mutex // by whoever reads the shard's changes, so that there is one at a time
+	mu      sync.Mutex // guards all below
+	bookmark
+	waiting  map[string]*waiter
+	isBehind bool         // there were changes beyond Place when it last looked
+	isVoid   bool         // what the index has of the shard is of another history, and must go before anything is added
+	isSaved  bool         // the bookmark is in the index
+	looked   sighting     // when it last caught up
+	erasures change.Place // how far it has looked for those alone, while it was behind
+	hostedAt time.Time
+}
+
+// bookmark is what a backlog keeps across a restart.
+type bookmark struct {
+	// Secret tells the shard from that of another cluster. It is zero until the shard has been looked at.
+	Secret [2]uint64
+	Place  change.Place
+	// The documents that were there when the index was begun are found by name, since those of an earlier format have no changes.
+	IsListed    bool
+	ListedUntil string
+	Waiting     []string `json:",omitempty"` // only while it is saved
+}
+
+type waiter struct {
+	since, changedAt time.Time // zero for one that need not rest
+	changes          int
+	isErased         bool
+	retryAt          time.Time
+	failures         int
+}
+
+// sighting is the same for as long as a replica has nothing new.
+type sighting struct {
+	host      *loop.Host
+	committed mesh.Vector
+	timeline  view.Timeline
+}
+
+func (b *backlog) restore(saved []byte) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if json.Unmarshal(saved, &b.bookmark) != nil {
+		b.bookmark = bookmark{}
+	}
+	for _, doc := range b.Waiting {
+		b.note(doc, time.Time{}, false)
+	}
+	b.Waiting, b.isSaved, b.hostedAt = nil, true, time.Now()
+}
+
+// unsaved gives nil if the bookmark has not changed since the last call.
+func (b *backlog) unsaved() []byte {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.isSaved || b.isVoid {
+		return nil
+	}
+	mark := b.bookmark
+	mark.Waiting, b.isSaved = slices.Collect(maps.Keys(b.waiting)), true
+	saved, _ := json.Marshal(mark) // It has nothing that JSON lacks.
+	return saved
+}
+
+// void has the shard indexed anew.
+func (b *backlog) void() {
+	b.reading.Lock()
+	defer b.reading.Unlock()
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.beginAt(bookmark{})
+}
+
+func (b *backlog) beginAt(mark bookmark) {
+	b.bookmark, b.waiting, b.looked, b.erasures = mark, nil, sighting{}, change.Place{}
+	b.isVoid, b.isSaved, b.isBehind = true, false, false
+}
+
+func (b *backlog) note(doc string, now time.Time, isErased bool) {
+	w := b.waiting[doc]
+	if w == nil {
+		if b.waiting == nil {
+			b.waiting = map[string]*waiter{}
+		}
+		w = &waiter{since: now}
+		b.waiting[doc] = w
+	}
+	w.changedAt, w.isErased, b.isSaved = now, w.isErased || isErased, false
+	w.changes++
+}
+
+// refresh reads the shard's changes and names for as long as there is room for them, and counts those. It leaves an idle replica asleep.
+func (b *backlog) refresh(ctx context.Context, h *loop.Host, status replica.Status) (read int, err error) {
+	b.reading.Lock()
+	defer b.reading.Unlock()
+	now := sighting{h, status.Committed, status.State.Timeline}
+	for more := true; more; {
+		mark, room, looked := b.progress()
+		if looked == now {
+			break
+		} else if room <= 0 || read >= 4*mostWaiting {
+			b.fallBehind()
+			return read, nil
+		}
+		var n int
+		if n, more, err = b.readChanges(ctx, h, mark, room, now); err != nil {
+			return read, err
+		}
+		read += max(n, 1)
+	}
+	if mark, room, _ := b.progress(); !mark.IsListed && room >= namesAtOnce*3/2 {
+		err = b.readNames(ctx, h, mark.ListedUntil)
+	}
+	return read, err
+}
+
+func (b *backlog) progress() (_ bookmark, room int, looked sighting) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.bookmark, mostWaiting - len(b.waiting), b.looked
+}
+
+func (b *backlog) fallBehind() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.isBehind = true
+}
+
+func (b *backlog) readChanges(ctx context.Context, h *loop.Host, mark bookmark, room int, now sighting) (read int, more bool, _ error) {
+	isFirst := mark.Secret == [2]uint64{}
+	query := document.ChangeQuery{After: mark.Place, Kinds: bearing, Limit: room, First: mesh.Site(rand.N(mesh.Sites))}
+	a, err := h.Call(ctx, &replica.Changes{ChangeQuery: query, Now: isFirst, OwnSite: true})
+	if err != nil {
+		return 0, false, err
+	}
+	page, err := a.ChangePage.Read()
+	if err != nil {
+		return 0, false, err
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	switch secret := a.ChangePage.CursorKey(); {
+	case isFirst:
+		b.beginAt(bookmark{Secret: secret})
+	case page.Reset || secret != mark.Secret: // No change tells of an edit that has been given up.
+		b.beginAt(bookmark{})
+		return 0, true, nil
+	}
+	for i, at := 0, time.Now(); i < len(page.Changes); i++ {
+		b.note(page.Changes[i].Doc, at, page.Changes[i].Kind == change.Erased)
+	}
+	if b.Place = page.Through; !page.More && b.Place.Includes(change.After(b.Place.Timeline, now.committed)) {
+		b.looked = now
+	}
+	b.isBehind = page.More
+	return len(page.Changes), page.More, nil
+}
+
+func (b *backlog) readNames(ctx context.Context, h *loop.Host, after string) error {
+	a, err := h.Call(ctx, &replica.List{After: after, Limit: namesAtOnce})
+	if err != nil {
+		return err
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, b.ListedUntil = range a.Docs {
+		if b.waiting[b.ListedUntil] == nil {
+			b.note(b.ListedUntil, time.Time{}, false)
+		}
+	}
+	b.IsListed, b.isSaved = len(a.Docs) < namesAtOnce, false
+	return nil
+}
+
+// erasedAhead is for a shard that is behind, since an erasure cannot wait for its turn. Only one goroutine may call it.
+func (b *backlog) erasedAhead(ctx context.Context, h *loop.Host) (docs []string, more bool, _ error) {
+	b.mu.Lock()
+	after := change.Place{Timeline: b.Place.Timeline, Steps: b.Place.Steps.Join(b.erasures.Steps)}
+	isBehind := b.isBehind
+	b.mu.Unlock()
+	if !isBehind || !h.Condition().Erasures {
+		return nil, false, nil
+	}
+	a, err := h.Call(ctx, &replica.Changes{ChangeQuery: document.ChangeQuery{After: after, Kinds: change.KindsOf(change.Erased), Limit: mostWaiting}})
+	if err != nil {
+		return nil, false, err
+	}
+	page, err := a.ChangePage.Read()
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if page.Reset {
+		b.isVoid, b.waiting = true, nil // The next refresh has room, and meets the reset itself.
+	}
+	if err != nil || page.Reset || b.Place.Timeline != after.Timeline {
+		return nil, false, err
+	}
+	for _, c := range page.Changes {
+		docs = append(docs, c.Doc)
+	}
+	b.erasures = page.Through
+	return docs, page.More, nil
+}
+
+// task is a waiter as it was when the indexer took it.
+type task struct {
+	doc string
+	waiter
+	of *waiter
+}
+
+// longestWait is how long a document that never rests goes without being indexed.
+const longestWait = 2 * time.Minute
+
+// due gives the documents that have not changed for some time, or have waited too long, the oldest first.
+func (b *backlog) due(now time.Time, rest time.Duration) (tasks []task) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.isVoid {
+		return nil
+	}
+	for doc, w := range b.waiting {
+		hasRested := b.isBehind || now.Sub(w.changedAt) >= rest || now.Sub(w.since) >= longestWait
+		if w.isErased || hasRested && now.After(w.retryAt) {
+			tasks = append(tasks, task{doc, *w, w})
+		}
+	}
+	slices.SortFunc(tasks, func(a, b task) int { return a.since.Compare(b.since) })
+	return tasks
+}
+
+// finish leaves the document waiting if it has changed since the task was taken.
+func (b *backlog) finish(t task, now time.Time, err error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	switch w := b.waiting[t.doc]; {
+	case w != t.of:
+	case err != nil:
+		w.retryAt, w.failures = now.Add(time.Second<<min(w.failures, 6)), w.failures+1
+	case w.changes != t.changes:
+		w.since, w.failures = now, 0
+	default:
+		delete(b.waiting, t.doc)
+		b.isSaved = false
+	}
+}
+
+// hasMore reports whether a refresh would find work, given room.
+func (b *backlog) hasMore() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.isBehind || !b.IsListed
+}
+
+// lacks gives the documents that wait, and reports whether those are all that the index lacks.
+func (b *backlog) lacks() (docs []string, areAll bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return slices.Collect(maps.Keys(b.waiting)), b.IsListed && !b.isBehind
+}
+
+// takeVoid reports once that the shard's entries must go.
+func (b *backlog) takeVoid() (isVoid bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	isVoid, b.isVoid = b.isVoid, false
+	return isVoid
+}
