@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"net/http"
+	"net/url"
 )
 
 // SearchQuery asks for the documents whose agreed text has some words.
@@ -47,4 +48,33 @@ func (c *Client) hasWritten() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return len(c.marks) > 0
+}
+
+// OpenCounts is what waits in a document.
+type OpenCounts struct {
+	Suggestions int `json:"suggestions"`
+	Comments    int `json:"comments"` // threads that are not resolved
+	Conflicts   int `json:"conflicts"`
+	ToCheck     int `json:"to_check"`
+}
+
+// NeedsQuery asks for the documents that need the caller.
+type NeedsQuery struct {
+	Words  string // that the name or the title must all have
+	Matter string
+	Author string // who the caller is, only without a credential
+	After  string // the Next of the page before
+	Limit  int    // 100 if zero
+}
+
+// NeedsMe gives one page of the documents in which a thread awaits the caller, or something is to be decided in a matter that the caller edits.
+func (c *Client) NeedsMe(ctx context.Context, q NeedsQuery) (DocPage, error) {
+	query := url.Values{"needs": {"me"}}
+	for name, value := range map[string]string{"q": q.Words, "matter": q.Matter, "author": q.Author} {
+		setIfAny(query, name, value)
+	}
+	if c.hasWritten() {
+		query.Set("fresh", "true")
+	}
+	return c.find(ctx, query, q.After, q.Limit)
 }

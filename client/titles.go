@@ -10,19 +10,21 @@ import (
 
 // Summary is a document's line in the list.
 type Summary struct {
-	Name    string    `json:"name"`
-	Title   string    `json:"title,omitempty"`
-	Changed time.Time `json:"changed,omitzero"` // the latest time of any edit, suggestion, comment or title
-	Matter  string    `json:"matter,omitempty"`
-	Unseen  bool      `json:"unseen,omitempty"` // in a list: it has changed since the caller's place, see MarkSeen
-	ETag    ETag      `json:"-"`                // of the title, from Describe
+	Name    string     `json:"name"`
+	Title   string     `json:"title,omitempty"`
+	Changed time.Time  `json:"changed,omitzero"` // the latest time of any edit, suggestion, comment or title
+	Matter  string     `json:"matter,omitempty"`
+	Unseen  bool       `json:"unseen,omitempty"` // in a list: it has changed since the caller's place, see MarkSeen
+	Open    OpenCounts `json:"open,omitzero"`    // in a list
+	ETag    ETag       `json:"-"`                // of the title, from Describe
 }
 
 // DocPage is part of the list of documents, as one site knows it.
 type DocPage struct {
-	Docs  []Summary `json:"docs"`
-	Next  string    `json:"next,omitempty"` // the next page's after, or "" on the last. A page may be empty and still have one.
-	Stale bool      `json:"stale"`
+	Docs    []Summary `json:"docs"`
+	Next    string    `json:"next,omitempty"`    // the next page's after, or "" on the last. A page may be empty and still have one.
+	Partial bool      `json:"partial,omitempty"` // some documents are still to be counted, so Open may be out of date
+	Stale   bool      `json:"stale"`
 }
 
 // Find returns up to limit documents whose names sort beyond after, and whose name or title has all the words. It includes this client's own changes.

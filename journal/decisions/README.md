@@ -130,6 +130,7 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 
 ## What clients meet
 
+- [Search across documents, and what needs me](search-across-documents.md): postings in a Pebble of their own, in the order of names, with every hit read from its text; why not bleve.
 - [Events](events.md): positions in the records and one encrypted cursor, in the place of a log of events; a miss that only real processes showed.
 - [Silent nodes](silent-nodes.md): a client leaves one only for a node that has just proved quicker.
 - [An edit's way through HTTP](api-edit-path.md): a strict parser, and bounded memory for slow clients.

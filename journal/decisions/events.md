@@ -1,6 +1,6 @@
 # Events: positions in the records, and one cursor
 
-Status: built in 0.4. "What needs me", search, and a stale site's snapshot are to read the same index, and do not yet.
+Status: built in 0.4. [Search and "what needs me"](search-across-documents.md) read the same index. A stale site's snapshot is to, and does not yet.
 
 ## The problem
 

@@ -66,12 +66,20 @@ func (s server) addTools() {
 }
 
 type listInput struct {
-	Q     string `json:"q,omitempty" jsonschema:"words that must all be in the name or the title"`
-	After string `json:"after,omitempty" jsonschema:"the next of the page before"`
+	Q       string `json:"q,omitempty" jsonschema:"words that must all be in the name or the title"`
+	After   string `json:"after,omitempty" jsonschema:"the next of the page before"`
+	NeedsMe bool   `json:"needs_me,omitempty" jsonschema:"only those that await your answer"`
 }
 
 func list(ctx context.Context, c *client.Client, in listInput) (client.DocPage, error) {
-	return c.Find(ctx, in.Q, in.After, 0)
+	if !in.NeedsMe {
+		return c.Find(ctx, in.Q, in.After, 0)
+	}
+	author, err := authorOf(ctx, c)
+	if err != nil {
+		return client.DocPage{}, err
+	}
+	return c.NeedsMe(ctx, client.NeedsQuery{Words: in.Q, Author: author, After: in.After})
 }
 
 // place is a document, or a range of it.

@@ -4,7 +4,7 @@ import { GivenUp, isFinal, neverSet, Problem, routeOf, Uncertain, typistMark } f
 import type { Slice } from "../api/structure";
 import { Batcher } from "./batcher";
 import { EventParser } from "./events";
-import type { Hits, SearchOptions } from "./search";
+import type { Hits, NeedsOptions, NeedsPage, SearchOptions } from "./search";
 import { type DocEvent, type EventOptions, type EventPage, eventQuery, type Followed } from "./follow";
 import { type Call, Link, own, OwnError, type Query } from "./link";
 import { Lookout, overdueInWatchMs, Overtaken } from "./lookout";
@@ -463,6 +463,11 @@ export class Client {
   /** One page of the documents whose agreed text has all the words. Quotation marks ask for a phrase. */
   searchDocuments(words: string, options: SearchOptions = {}, signal?: AbortSignal): Promise<Hits> {
     return this.call("/v1/search", { query: { ...options, q: words, fresh: this.written.size > 0 || undefined } }, signal);
+  }
+
+  /** One page of the documents in which a thread awaits the caller, or something is to be decided in a matter that they edit. */
+  needsMe(options: NeedsOptions = {}, signal?: AbortSignal): Promise<NeedsPage> {
+    return this.call("/v1/docs", { query: { ...options, needs: "me", fresh: this.written.size > 0 || undefined } }, signal);
   }
 
   /** The caller's place in a document, if they have one. `author` says who that is, without security. */

@@ -6,7 +6,7 @@ export * from "../api/protocol";
 export type * as rest from "../api/rest";
 export type { Page } from "./requests";
 export * from "./review";
-export type { Hit, Hits, SearchOptions } from "./search";
+export type { Hit, Hits, NeedsOptions, NeedsPage, SearchOptions } from "./search";
 export * from "../api/structure";
 export { type Host, Session } from "./session";
 export type { Held } from "../sync/held";

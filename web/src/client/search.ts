@@ -11,3 +11,10 @@ export interface SearchOptions {
   after?: string;
   limit?: number;
 }
+
+export type NeedsPage = rest.ListAnswer;
+
+export interface NeedsOptions extends SearchOptions {
+  /** Who the caller is, without security. */
+  author?: string;
+}
