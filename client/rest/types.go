@@ -305,6 +305,7 @@ type DocumentAnswer struct {
 	Changed time.Time `json:"changed,omitzero"` // the latest time of any edit, suggestion, comment or title
 	Matter  string    `json:"matter,omitzero"`
 	Unseen  *bool     `json:"unseen,omitzero"` // in a list: it has changed since the caller's place in it, or they have none
+	Open    *Open     `json:"open,omitzero"`   // in a list: what waits in it
 	Stale   bool      `json:"stale"`
 }
 
@@ -371,6 +372,13 @@ type FilingRequest struct {
 	Matter string `json:"matter"`
 }
 
+type FindAnswer struct {
+	Matches []Hit  `json:"matches"`          // one for each document, in the order of their names
+	Next    string `json:"next,omitzero"`    // the after of the next page; absent on the last. A page may be short and still have one
+	Partial bool   `json:"partial,omitzero"` // some documents are still to be indexed, and may be missing: ask again shortly
+	Stale   bool   `json:"stale"`
+}
+
 type FinishSignInRequest struct {
 	Redirect string `json:"redirect"` // as it was at the beginning
 	Secret   string `json:"secret"`   // from the beginning
@@ -430,6 +438,17 @@ type HistoryEntry struct {
 type HistoryPatch struct {
 	Deleted  string `json:"deleted"`
 	Inserted string `json:"inserted"`
+}
+
+type Hit struct {
+	Doc         string `json:"doc"`
+	Matter      string `json:"matter,omitzero"`
+	Version     string `json:"version"` // to which from and to belong
+	From        int    `json:"from"`
+	To          int    `json:"to"`
+	Label       string `json:"label,omitzero"` // the computed number of the paragraph in which it starts
+	Excerpt     string `json:"excerpt"`        // the words with some of the text on each side
+	ExcerptFrom int    `json:"excerpt_from"`   // the offset at which the excerpt begins
 }
 
 type HoldsAnswer struct {
@@ -504,9 +523,10 @@ type Line struct {
 }
 
 type ListAnswer struct {
-	Docs  []ListedDocument `json:"docs"`
-	Next  string           `json:"next,omitzero"` // the after of the next page; absent on the last
-	Stale bool             `json:"stale"`
+	Docs    []ListedDocument `json:"docs"`
+	Next    string           `json:"next,omitzero"`    // the after of the next page; absent on the last
+	Partial bool             `json:"partial,omitzero"` // some documents are still to be counted, so open and needs may be out of date: ask again shortly
+	Stale   bool             `json:"stale"`
 }
 
 type ListView struct {
@@ -536,6 +556,7 @@ type ListedDocument struct {
 	Changed time.Time `json:"changed,omitzero"` // the latest time of any edit, suggestion, comment or title
 	Matter  string    `json:"matter,omitzero"`
 	Unseen  *bool     `json:"unseen,omitzero"` // in a list: it has changed since the caller's place in it, or they have none
+	Open    *Open     `json:"open,omitzero"`   // in a list: what waits in it
 }
 
 type ListedHold struct {
@@ -705,6 +726,13 @@ type ObjectView struct {
 	Kind  string `json:"kind"`
 	Label string `json:"label,omitzero"`
 	Text  string `json:"text,omitzero"`
+}
+
+type Open struct {
+	Suggestions int `json:"suggestions"` // undecided
+	Comments    int `json:"comments"`    // threads that are not resolved
+	Conflicts   int `json:"conflicts"`
+	ToCheck     int `json:"to_check"`
 }
 
 type Operation struct {

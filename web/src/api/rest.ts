@@ -389,6 +389,8 @@ export interface DocumentAnswer {
   changed?: string;
   matter?: string;
   name: string;
+  /** in a list: what waits in it */
+  open?: Open;
   stale: boolean;
   title?: string;
   /** in a list: it has changed since the caller's place in it, or they have none */
@@ -480,6 +482,16 @@ export interface FilingRequest {
   matter: string;
 }
 
+export interface FindAnswer {
+  /** one for each document, in the order of their names */
+  matches: Hit[];
+  /** the after of the next page; absent on the last. A page may be short and still have one */
+  next?: string;
+  /** some documents are still to be indexed, and may be missing: ask again shortly */
+  partial?: boolean;
+  stale: boolean;
+}
+
 export interface FinishSignInRequest {
   code: string;
   /** as it was at the beginning */
@@ -553,6 +565,21 @@ export interface HistoryEntry {
 export interface HistoryPatch {
   deleted: string;
   inserted: string;
+}
+
+export interface Hit {
+  doc: string;
+  /** the words with some of the text on each side */
+  excerpt: string;
+  /** the offset at which the excerpt begins */
+  excerpt_from: number;
+  from: number;
+  /** the computed number of the paragraph in which it starts */
+  label?: string;
+  matter?: string;
+  to: number;
+  /** to which from and to belong */
+  version: string;
 }
 
 export interface HoldsAnswer {
@@ -652,6 +679,8 @@ export interface ListAnswer {
   docs: ListedDocument[];
   /** the after of the next page; absent on the last */
   next?: string;
+  /** some documents are still to be counted, so open and needs may be out of date: ask again shortly */
+  partial?: boolean;
   stale: boolean;
 }
 
@@ -685,6 +714,8 @@ export interface ListedDocument {
   changed?: string;
   matter?: string;
   name: string;
+  /** in a list: what waits in it */
+  open?: Open;
   title?: string;
   /** in a list: it has changed since the caller's place in it, or they have none */
   unseen?: boolean;
@@ -882,6 +913,15 @@ export interface ObjectView {
   kind: string;
   label?: string;
   text?: string;
+}
+
+export interface Open {
+  /** threads that are not resolved */
+  comments: number;
+  conflicts: number;
+  /** undecided */
+  suggestions: number;
+  to_check: number;
 }
 
 export interface Operation {

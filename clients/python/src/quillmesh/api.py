@@ -572,10 +572,18 @@ DiskStatus = TypedDict("DiskStatus", {
     "warning": NotRequired[str],
 })
 
+Open = TypedDict("Open", {
+    "comments": int,
+    "conflicts": int,
+    "suggestions": int,
+    "to_check": int,
+})
+
 DocumentAnswer = TypedDict("DocumentAnswer", {
     "changed": NotRequired[str],
     "matter": NotRequired[str],
     "name": str,
+    "open": NotRequired[Open],
     "stale": bool,
     "title": NotRequired[str],
     "unseen": NotRequired[bool],
@@ -625,6 +633,24 @@ FilingAnswer = TypedDict("FilingAnswer", {
 
 FilingRequest = TypedDict("FilingRequest", {
     "matter": str,
+})
+
+Hit = TypedDict("Hit", {
+    "doc": str,
+    "excerpt": str,
+    "excerpt_from": int,
+    "from": int,
+    "label": NotRequired[str],
+    "matter": NotRequired[str],
+    "to": int,
+    "version": str,
+})
+
+FindAnswer = TypedDict("FindAnswer", {
+    "matches": list[Hit],
+    "next": NotRequired[str],
+    "partial": NotRequired[bool],
+    "stale": bool,
 })
 
 FinishSignInRequest = TypedDict("FinishSignInRequest", {
@@ -761,6 +787,7 @@ ListedDocument = TypedDict("ListedDocument", {
     "changed": NotRequired[str],
     "matter": NotRequired[str],
     "name": str,
+    "open": NotRequired[Open],
     "title": NotRequired[str],
     "unseen": NotRequired[bool],
 })
@@ -768,6 +795,7 @@ ListedDocument = TypedDict("ListedDocument", {
 ListAnswer = TypedDict("ListAnswer", {
     "docs": list[ListedDocument],
     "next": NotRequired[str],
+    "partial": NotRequired[bool],
     "stale": bool,
 })
 
@@ -1542,13 +1570,14 @@ class Calls(ABC):
         limit: int | None = None,
         q: str | None = None,
         matter: str | None = None,
+        needs: str | None = None,
         author: str | None = None,
         fresh: bool | None = None,
     ) -> ListAnswer:
         """List or search documents, in pages."""
         return cast(ListAnswer, self._call(
             "GET", "/v1/docs", {},
-            query={"after": after, "limit": limit, "q": q, "matter": matter, "author": author, "fresh": fresh},
+            query={"after": after, "limit": limit, "q": q, "matter": matter, "needs": needs, "author": author, "fresh": fresh},
             body={},
         ))
 
@@ -1985,5 +2014,21 @@ class Calls(ABC):
         return cast(PoolAnswer, self._call(
             "GET", "/v1/pool", {},
             query={"day": day},
+            body={},
+        ))
+
+    def search_documents(
+        self,
+        *,
+        after: str | None = None,
+        limit: int | None = None,
+        q: str | None = None,
+        matter: str | None = None,
+        fresh: bool | None = None,
+    ) -> FindAnswer:
+        """Find the documents that have some words, with one place in each."""
+        return cast(FindAnswer, self._call(
+            "GET", "/v1/search", {},
+            query={"after": after, "limit": limit, "q": q, "matter": matter, "fresh": fresh},
             body={},
         ))
