@@ -1569,6 +1569,7 @@ class Calls(ABC):
         after: str | None = None,
         limit: int | None = None,
         q: str | None = None,
+        order: str | None = None,
         matter: str | None = None,
         needs: str | None = None,
         author: str | None = None,
@@ -1577,7 +1578,7 @@ class Calls(ABC):
         """List or search documents, in pages."""
         return cast(ListAnswer, self._call(
             "GET", "/v1/docs", {},
-            query={"after": after, "limit": limit, "q": q, "matter": matter, "needs": needs, "author": author, "fresh": fresh},
+            query={"after": after, "limit": limit, "q": q, "order": order, "matter": matter, "needs": needs, "author": author, "fresh": fresh},
             body={},
         ))
 
