@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"quillmesh.dev/quillmesh/client"
-	"quillmesh.dev/quillmesh/client/rest"
 	"quillmesh.dev/quillmesh/internal/identity/auth"
 	"quillmesh.dev/quillmesh/internal/lab"
 	"quillmesh.dev/quillmesh/internal/lab/labtest"
@@ -62,7 +61,7 @@ func BenchmarkManyDocuments(b *testing.B) {
 	matters := min(20*lawyers, *benchDocs/100)
 	for m := range matters {
 		work.Go(func() error {
-			_, err := admin.SetMatter(ctx, fmt.Sprint("m", m), client.MatterSettings{Title: "M", Team: []rest.TeamMember{{Name: fmt.Sprint("lawyer", m%lawyers), Role: "editor"}}})
+			_, err := admin.SetMatter(ctx, fmt.Sprint("m", m), client.MatterSettings{Title: "M", Team: []client.TeamMember{{Name: fmt.Sprint("lawyer", m%lawyers), Role: "editor"}}})
 			return err
 		})
 	}
