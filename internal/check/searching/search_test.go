@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"golang.org/x/text/cases"
@@ -18,6 +19,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/identity/auth"
 	"quillmesh.dev/quillmesh/internal/lab"
 	"quillmesh.dev/quillmesh/internal/lab/labtest"
+	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/index"
 	"quillmesh.dev/quillmesh/internal/prose"
 )
@@ -230,4 +232,39 @@ func TestLabelsOddDocumentsBadQueriesAndErasing(t *testing.T) {
 		t.Errorf("an erased document is found: %+v", found)
 	}
 	r.Eventually("the erased word has left the index's files", func() bool { return !hasTerm() })
+}
+
+// A shard keeps only so many documents waiting in memory.
+func TestABacklogOfOneShardIsWorkedOff(t *testing.T) {
+	t.Parallel()
+	r := start(t, lab.Config{})
+	n, away := r.Nodes[0], r.Nodes[2]
+	var docs []string
+	for i := 0; len(docs) < 300; i++ {
+		if doc := fmt.Sprintf("d%06d", i); mesh.ShardOf(doc) == 0 {
+			docs = append(docs, doc)
+		}
+	}
+	r.create(n, docs[0], "Rent.")
+	r.awaitIndexed(away)
+	r.must(away.Stop())
+	var creating sync.WaitGroup
+	for some := range slices.Chunk(docs[1:], 20) {
+		writer := &rig{Client: r.Client}
+		creating.Go(func() {
+			for _, doc := range some {
+				writer.create(n, doc, "Rent.")
+			}
+		})
+	}
+	creating.Wait()
+	r.ok(n, "", "DELETE /v1/docs/"+docs[0], "")
+	for _, when := range []string{"from its changes", "from its names"} {
+		r.must(away.Start())
+		labtest.WaitReady(t, r.Nodes)
+		if found := docsOf(r.search(away, "", "rent", "")); found != strings.Join(docs[1:], " ") {
+			t.Errorf("%s, the index has %s", when, found)
+		}
+		r.must(away.Stop(), os.RemoveAll(filepath.Join(away.Data, index.Folder)))
+	}
 }

@@ -22,7 +22,7 @@ func TestEventsAndMentionsGetFormatOffUntilTheUpgradeIsFinished(t *testing.T) {
 	mention := fmt.Sprintf(`{"id": "%s:1", "base": %q, "from": 0, "to": 0, "text": "Why?", "mentions": [%[1]q]}`, me, base)
 	for _, n := range f.Nodes {
 		f.restart(n, program, nil)
-		for request, body := range map[string]string{"GET /v1/events": "", "POST /v1/docs/lease/comments": mention} {
+		for request, body := range map[string]string{"GET /v1/events": "", "GET /v1/search?q=rent": "", "GET /v1/docs?needs=me": "", "POST /v1/docs/lease/comments": mention} {
 			refusal := admin.ask(request, body, status(409))
 			f.expect(refusal.Code == "format_off", "%s gets %v", request, refusal.Reply)
 		}

@@ -65,6 +65,7 @@ func (c *call) addOpen(answer *listAnswer) error {
 	for i := 0; i < len(names) && !counts.IsOff; i++ {
 		answer.Docs[i].Open = new(counts.Of[names[i]])
 	}
+	answer.Docs = slices.DeleteFunc(answer.Docs, func(doc listed) bool { return !c.who.sees(doc.Name) }) // A wall may have come meanwhile.
 	answer.Partial = answer.Partial || counts.Partial
 	return err
 }

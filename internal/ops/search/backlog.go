@@ -30,8 +30,8 @@ var bearing = change.KindsOf(change.Created, change.Changed, change.Turn, change
 type backlog struct {
 	shard mesh.Shard
 
-	reading sync.Mutex // by whoever reads the shard's changes, so that there is one at a time
-	mu      sync.Mutex // guards all below
+	reading chan struct{} // is filled by whoever reads the shard's changes, so that there is one at a time
+	mu      sync.Mutex    // guards all below
 	bookmark
 	waiting  map[string]*waiter
 	isBehind bool         // there were changes beyond Place when it last looked
@@ -95,8 +95,8 @@ func (b *backlog) unsaved() []byte {
 
 // void has the shard indexed anew.
 func (b *backlog) void() {
-	b.reading.Lock()
-	defer b.reading.Unlock()
+	b.reading <- struct{}{}
+	defer func() { <-b.reading }()
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.beginAt(bookmark{})
@@ -122,8 +122,12 @@ func (b *backlog) note(doc string, now time.Time, isErased bool) {
 
 // refresh reads the shard's changes and names for as long as there is room for them, and counts those. It leaves an idle replica asleep.
 func (b *backlog) refresh(ctx context.Context, h *loop.Host, status replica.Status) (read int, err error) {
-	b.reading.Lock()
-	defer b.reading.Unlock()
+	select {
+	case b.reading <- struct{}{}:
+		defer func() { <-b.reading }()
+	case <-ctx.Done():
+		return 0, ctx.Err()
+	}
 	now := sighting{h, status.Committed, status.State.Timeline}
 	for more := true; more; {
 		mark, room, looked := b.progress()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"quillmesh.dev/quillmesh/internal/identity/access"
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -59,13 +60,18 @@ func (l *lack) add(other lack) {
 // mostNamed is how many waiting documents a node names. With more it is behind, which tells only that it is busy.
 const mostNamed = 2048
 
+// refreshWithin leaves an answer its time. A shard that takes longer counts as behind.
+const refreshWithin = time.Second
+
 // lackHere first reads the latest changes. It must be called before the index is read, or a document could leave the backlog unseen between the two.
 func (o *Ops) lackHere(ctx context.Context, shards placement.Set) (all lack, _ error) {
 	o.askedAt.Store(int64(o.node.Now()))
+	ctx, cancel := context.WithTimeout(ctx, refreshWithin)
+	defer cancel()
 	select {
 	case <-o.loaded:
 	case <-ctx.Done():
-		return all, ctx.Err()
+		return lack{IsBehind: true}, nil
 	}
 	var mu sync.Mutex
 	_, err := node.EachHere(o.node, shards, func(shard mesh.Shard, h *loop.Host) (none struct{}, _ error) {

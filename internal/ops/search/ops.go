@@ -59,7 +59,7 @@ func New(n *node.Runtime, work *heavy.Work, toCheck ToCheck) *Ops {
 	o := &Ops{node: n, work: work, toCheck: toCheck, searches: slots.NewPerCaller(searchesAtOnce), index: n.NewIndex(), loaded: make(chan struct{})}
 	o.indexed = prometheus.NewCounter(prometheus.CounterOpts{Name: "quillmesh_search_indexed_total", Help: "Times that a document has been read for the index of words."})
 	for shard := range o.shards {
-		o.shards[shard].shard = mesh.Shard(shard)
+		o.shards[shard].shard, o.shards[shard].reading = mesh.Shard(shard), make(chan struct{}, 1)
 	}
 	n.Attach(o)
 	return o
