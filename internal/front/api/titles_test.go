@@ -33,7 +33,7 @@ func TestTitlesAndSearchAcrossRealSites(t *testing.T) {
 	s[2].want("PUT /v1/docs/spa/title", `{"title":"Müller & Søn – SPA (v2)"}`, 200)
 	s[1].shows("GET /v1/docs?q=M%C3%9CLLER+v2", `{"docs":[{"name":"spa","title":"Müller `)
 	s[1].shows("GET /v1/docs?q=spa&limit=1", `"next":"spa","stale":false}`)
-	s[1].shows("GET /v1/docs?q=spa&limit=1&after=spa", `{"docs":[{"name":"spa-2"}],"stale":false}`)
+	s[1].shows("GET /v1/docs?q=spa&limit=1&after=spa", `{"docs":[{"name":"spa-2","open":{"suggestions":0,"comments":0,"conflicts":0,"to_check":0}}],"stale":false}`)
 	s[1].shows("GET /v1/docs?order=changed&limit=1", `{"docs":[{"name":"spa",`)
 	for order, want := range map[string]string{"name": "lease spa spa-2", "changed": "spa lease spa-2", "title": "lease spa spa-2"} {
 		var names []string
