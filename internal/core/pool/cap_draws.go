@@ -87,9 +87,9 @@ func (c capDay) compare(o capDay) int {
 func (b *book) capDrawsFrom(from Day) iter.Seq2[capDay, [mesh.Sites]int64] {
 	return func(yield func(capDay, [mesh.Sites]int64) bool) {
 		wanted := true
-		for _, d := range b.draws {
-			if wanted && d.day.Date() >= from.Date() {
-				d.by.rows.AscendRange(draw{spender: Spender{doc: capRows}}, draw{spender: Spender{doc: capRows + 1}}, func(row draw) bool {
+		for i := range b.draws {
+			if d := &b.draws[i]; wanted && d.day.Date() >= from.Date() {
+				d.rows().rows.AscendRange(draw{spender: Spender{doc: capRows}}, draw{spender: Spender{doc: capRows + 1}}, func(row draw) bool {
 					wanted = yield(capDay{CapKey(row.spender.agent), from.On(d.day.Date())}, row.bySite)
 					return wanted
 				})

@@ -3,6 +3,7 @@ package pool
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"testing"
 
@@ -79,7 +80,7 @@ func TestShelvedDaysGiveTheSameBook(t *testing.T) {
 		var today Day
 		for step := range 150 {
 			today += Day(random.IntN(8) / 7)
-			op := Op{kind: opCharge, Day: today, Tokens: 3, spender: SpenderOf(fmt.Sprint(random.IntN(5)), "agent")}
+			op := Op{kind: opCharge, Day: today, Tokens: 3, spender: SpenderOf(fmt.Sprint(random.IntN(5)), "agent").In("matter")}
 			if !isOrdinary && random.IntN(6) == 0 {
 				op.Day = max(0, today-Day(random.IntN(10)))
 			}
@@ -101,6 +102,9 @@ func TestShelvedDaysGiveTheSameBook(t *testing.T) {
 			}
 			if date := max(0, today-Day(random.IntN(10))).Date(); !isOrdinary && a.ahead.draws.onDate(date, op.spender) != plain.ahead.draws.onDate(date, op.spender) {
 				t.Fatalf("seed %d, step %d: the books that are ahead differ", seed, step)
+			}
+			if from := max(0, today-Day(random.IntN(10))); !isOrdinary && !maps.Equal(maps.Collect(a.applied.capDrawsFrom(from)), maps.Collect(plain.applied.capDrawsFrom(from))) {
+				t.Fatalf("seed %d, step %d: the draws under caps differ", seed, step)
 			}
 		}
 		for len(a.tail) > 0 {
