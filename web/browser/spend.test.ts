@@ -78,7 +78,6 @@ test("the spend page shows what each document, agent and model has cost", async 
     assert.deepEqual([name, count, unpriced, Number(cost)], ["acme", String(paid.tokens), "0", (paid.tokens * 2) / 1000]);
     const [bill] = await Promise.all([page.waitForEvent("download"), page.getByText("Download the bill").click()]);
     assert.match(readFileSync(await bill.path(), "utf8"), new RegExp(`,acme,,${paid.tokens * 2000},0\n`));
-    await page.screenshot({ path: "/tmp/caps/shot.png", fullPage: true }); // TEMP
   });
 });
 
