@@ -11,7 +11,7 @@ import (
 )
 
 const zipLacks = `A zip is not the full backup. It has no formatting, computed clause numbers, footnotes, suggestions, comments, titles or history,
-and no budgets, walls, shares, legal holds or revocations. "quillmesh disk save", at each site, keeps everything.`
+and no budgets, caps, prices, walls, shares, legal holds or revocations. "quillmesh disk save", at each site, keeps everything.`
 
 func init() {
 	var file backupFile

@@ -10,7 +10,9 @@ import (
 	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/core/pool"
+	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/identity/access"
+	"quillmesh.dev/quillmesh/internal/identity/auth"
 	"quillmesh.dev/quillmesh/internal/ops/tokens"
 	"quillmesh.dev/quillmesh/internal/problem"
 	"quillmesh.dev/quillmesh/internal/wire"
@@ -55,16 +57,32 @@ func isLabel(name string) bool {
 	return name != "" && len(name) <= maxLabel && utf8.ValidString(name) && !strings.ContainsFunc(name, unicode.IsControl)
 }
 
-// capIn checks the ID in a call's path. An agent's name that could never spend is refused, lest a cap on it be thought to bind.
+// capIn checks the ID in a call's path.
 func (s *server) capIn(c *call) (id string, err error) {
 	id = c.r.PathValue("id")
 	agent, isAgent := strings.CutPrefix(id, pool.AgentPrefix)
 	if matter, isMatter := strings.CutPrefix(id, pool.MatterPrefix); isMatter {
 		err = checkMatterID(matter)
-	} else if !isAgent || !isLabel(agent) || id != pool.EachAgent && strings.ContainsAny(agent, "*/") {
-		err = problem.New(problem.BadRequest, "a cap's ID must be agent:NAME, agent:* or matter:ID, with a name of up to %d bytes that has no * or /", maxLabel)
+	} else if !isAgent {
+		err = problem.New(problem.BadRequest, "a cap's ID must be agent:NAME, agent:* or matter:ID")
+	} else if id != pool.EachAgent {
+		err = s.checkMaySpend(agent)
 	}
 	return id, cmp.Or(err, s.require(wire.Caps))
+}
+
+// checkMaySpend refuses a name under which nobody could ever spend, lest a cap on it be thought to bind.
+func (s *server) checkMaySpend(agent string) error {
+	if login := text.LoginOf(agent); login != agent {
+		return problem.New(problem.BadRequest, "that author spends under the name in brackets: cap agent:%s", login)
+	}
+	if err := auth.CheckName(agent); err != nil && s.Verifier != nil {
+		return problem.New(problem.BadRequest, "%v", err)
+	}
+	if !isLabel(agent) || strings.ContainsAny(agent, "*/") {
+		return problem.New(problem.BadRequest, "an agent's name must be text of up to %d bytes that has no * or /", maxLabel)
+	}
+	return nil
 }
 
 // checkCapOf lets an agent know of the caps that bind it by name, and a team of its matter's.

@@ -106,8 +106,8 @@ type givenPrice struct {
 
 func (g givenPrice) checked() (access.Price, error) {
 	g.CacheRead, g.CacheWrite = cmp.Or(g.CacheRead, g.Input), cmp.Or(g.CacheWrite, g.Input)
-	if g.From == nil || g.From.Unix() < 0 || g.From.Year() > 2200 {
-		return access.Price{}, problem.New(problem.BadRequest, "each price needs from: a time in RFC 3339, between 1970 and 2200")
+	if g.From == nil || g.From.UTC().Year() < 0 || g.From.UTC().Year() > 9999 {
+		return access.Price{}, problem.New(problem.BadRequest, "each price needs from: a time in RFC 3339, such as 2027-01-01T00:00:00Z")
 	}
 	if slices.ContainsFunc([]*int64{g.Input, g.CacheRead, g.CacheWrite, g.Output}, func(rate *int64) bool { return rate == nil || *rate < 0 || *rate > pool.MaxRate }) {
 		return access.Price{}, problem.New(problem.BadRequest, "each price needs input and output, and may have cache_read and cache_write: "+
