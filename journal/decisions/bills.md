@@ -12,7 +12,7 @@ Status: stands.
 | The gateway works out the cost, and reports it with the usage | An overrun takes tokens off a row after that, and the cost would no longer follow from the row's counts. The gateway's node may also have an older list than the shard's. |
 | Refuse a price that leaves out the rates for the cache | Most models have no rate for writing it. They default to the input's, so nothing becomes free by a slip. |
 
-**A month** is the pool days that begin in it. Only those with charges are read, since a test's month can have a million days.
+**A month** is the pool days that lie in it. Only those with charges are read, since a test's month can have a million days. At first a day went whole to the month in which it began. With a weekly pool that billed up to six days to the month before, and with a longer one the present month's bill was empty. Now a day that crosses a month's edge is read row by row, and split by the rows' times. Such a month is `final` only once that day is over.
 
 **`final`** needs no closing entry. It is true once, in every shard at this site: the month has been over for 3 s, no debt of it is open, no charge of it awaits its commit, every member of the view is heard, and the replica is sure to be up to date. That is found out before the rows are read. It rests on the clocks: two that are set back into the month open its days again.
 

@@ -50,7 +50,7 @@ func TestAMonthsBillEqualsTheProvidersOwn(t *testing.T) {
 	bases := map[string]string{"acme.lease": f.create("acme.lease"), "bolt.deed": f.create("bolt.deed"), "letter": f.create("letter")}
 	f.Want(200, f.Do(f.Nodes[0], "", "PUT /v1/matters/bolt", `{}`))
 	setPrices := func(rates [4]int64) {
-		f.Want(200, f.Do(f.Nodes[1], "", "PUT /v1/pool/prices/m", fmt.Sprintf(`{"prices":[{"from":"2199-01-01T00:00:00Z","input":1,"output":1},`+
+		f.Want(200, f.Do(f.Nodes[1], "", "PUT /v1/pool/prices/m", fmt.Sprintf(`{"prices":[{"from":"9999-12-31T00:00:00Z","input":1,"output":1},`+
 			`{"from":"2001-01-01T00:00:00Z","input":%d,"cache_read":%d,"cache_write":%d,"output":%d}]}`, rates[0], rates[1], rates[2], rates[3])))
 	}
 	rates := [][4]int64{{}, {3_000_001, 300_000, 3_750_000, 15_000_000}, {900_007, 90_000, 1_200_000, 4_400_000}}
@@ -108,5 +108,29 @@ func TestAMonthsBillEqualsTheProvidersOwn(t *testing.T) {
 	}
 	for _, query := range []string{"month=2027-13", "month=2027", "month=2027-01&days=3"} {
 		f.Want(400, f.Do(f.Nodes[0], "", "GET /v1/pool/spend?"+query, ""))
+	}
+}
+
+// The pool's day is longer than a month, and has begun before either.
+func TestAChargeIsInTheBillOfItsOwnMonth(t *testing.T) {
+	day := time.Unix(0, 0).Add((time.Since(time.Unix(0, 0))/longDay + 1) * longDay).UTC()
+	february := time.Date(day.Year()+1, time.February, 1, 0, 0, 0, 0, time.UTC)
+	offset := time.Until(february.Add(-time.Hour))
+	f := startFirm(t, lab.Config{Delays: &lab.Delays{}, Prepare: func(n *lab.Node) error {
+		n.ClockOffset = offset
+		return nil
+	}})
+	base := f.create("acme.lease")
+	f.Want(200, f.Do(f.Nodes[0], "", edits("acme.lease"), editing("a:1", base, 5, "", "x")))
+	f.setClocks(f.Nodes, offset+2*time.Hour)
+	f.Want(200, f.Do(f.Nodes[1], "", edits("acme.lease"), editing("a:2", base, 70, "", "x")))
+	for months, want := range map[int]int64{-2: 0, -1: 5, 0: 70, 1: 0} {
+		for _, by := range []string{"matter", "doc", "agent"} {
+			month := february.AddDate(0, months, 0).Format("2006-01")
+			all, _ := f.bill(f.Nodes[2], "by="+by+"&month="+month)
+			if len(all.Rows) != int(min(want, 1)) || want > 0 && all.Rows[0].Tokens != want {
+				t.Errorf("%s by %s is %+v, and should have %d tokens", month, by, all, want)
+			}
+		}
 	}
 }

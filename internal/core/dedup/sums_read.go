@@ -43,6 +43,16 @@ func (l *Ledger) SumsBySpender(visit func(Sum) error) error {
 	return l.readSums(func(s sumReader) error { return l.withGivenUp(s.fewest, visit) })
 }
 
+// Only visits some rows, each as a sum. Its time follows the number of charges.
+func (l *Ledger) Only(wanted func(Charge) bool, visit func(Sum) error) error {
+	return l.Each(func(c Charge) error {
+		if !wanted(c) {
+			return nil
+		}
+		return visit(c.alone())
+	})
+}
+
 type sumReader struct {
 	*Ledger
 	disk   kv.Reader

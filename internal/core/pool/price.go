@@ -22,8 +22,11 @@ type Money struct {
 	Priced int64 // The tokens that it is for.
 }
 
+// AddCosts stops at the highest number, so that a bill at an absurd price never turns negative.
+func AddCosts(a, b int64) int64 { return addCapped(a, b) }
+
 // Plus adds each to its like.
-func (m Money) Plus(n Money) Money { return Money{addCapped(m.Cost, n.Cost), m.Priced + n.Priced} }
+func (m Money) Plus(n Money) Money { return Money{AddCosts(m.Cost, n.Cost), m.Priced + n.Priced} }
 
 // Money is zero for a charge that has no price, or no usage.
 func (d Details) Money() Money {

@@ -83,7 +83,7 @@ func (s *server) spend(c *call) error {
 	if query.AsOne {
 		var found tokens.Month
 		found, err = tokens.MonthOp.Do(&c.req, month)
-		query.Days, final = found.Days, &found.Final
+		query.Month, query.Days, final = month, found.Days, &found.Final
 		c.w.Header().Set(finalHeader, strconv.FormatBool(found.Final))
 	} else {
 		query.Days, err = s.daysUpTo(c, last, days)

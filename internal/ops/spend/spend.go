@@ -279,7 +279,7 @@ func inOrder(a, b Row) int { return cmp.Or(a.Day.Compare(b.Day), a.compare(b.Key
 
 func (r Row) plus(o Row) Row {
 	return Row{r.Day, r.Key, r.Tokens + o.Tokens, r.Charges + o.Charges, r.Measured + o.Measured, r.Declared + o.Declared, r.Split.plus(o.Split),
-		r.Cost + o.Cost, r.Unpriced + o.Unpriced}
+		pool.AddCosts(r.Cost, o.Cost), r.Unpriced + o.Unpriced}
 }
 
 // firstRows adds up the rows with the lowest keys, and forgets the others as it goes.

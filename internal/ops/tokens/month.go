@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/core/dedup"
 	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -14,7 +15,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
-// Month is the days that begin in one calendar month, and have charges.
+// Month is the days that lie in one calendar month, wholly or in part, and have charges.
 type Month struct {
 	Days []time.Time
 	// Final says that no charge will be added to them or refunded. It is found out first, so it holds for whatever is read afterwards.
@@ -26,8 +27,7 @@ var errMonthExpired = problem.New(problem.LedgerExpired, "some of that month's l
 // Month takes the month's first moment.
 func (o *Ops) Month(ctx context.Context, start time.Time) (m Month, _ error) {
 	period, end := o.node.Period(), start.AddDate(0, 1, 0)
-	dateFrom := func(t time.Time) pool.Date { return pool.DateAt(t.Add(period-1), period) }
-	first, next := dateFrom(start), dateFrom(end)
+	first, next := pool.DateAt(start, period), pool.DateAt(end.Add(period-1), period)
 	if m.Final = o.node.Today().Date() >= next; m.Final {
 		closed := replica.Closed{Before: next, Since: pool.Day(next).Start(period)}
 		for _, p := range node.Everywhere(ctx, o.node, methodClosed, func(shards placement.Set) closedIn { return closedIn{shards, closed} }) {
@@ -47,6 +47,19 @@ func (o *Ops) Month(ctx context.Context, start time.Time) (m Month, _ error) {
 		}
 	}
 	return m, nil
+}
+
+// chargesInMonth is for a pool's day that reaches beyond a month, as a week may. It is nil for one that does not.
+// Each charge is in one month: that of its time, or the nearest that its day has.
+func chargesInMonth(start, day time.Time, period time.Duration) func(dedup.Charge) bool {
+	end, dayEnd := start.AddDate(0, 1, 0), day.Add(period)
+	if !day.Before(start) && !dayEnd.After(end) {
+		return nil
+	}
+	return func(c dedup.Charge) bool {
+		at := min(max(c.UnixMS, day.UnixMilli()), dayEnd.UnixMilli()-1)
+		return start.UnixMilli() <= at && at < end.UnixMilli()
+	}
 }
 
 type closedIn struct {

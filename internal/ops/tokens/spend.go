@@ -22,6 +22,7 @@ import (
 type SpendQuery struct {
 	spend.Query
 	Only   spend.Key // a charge must match those of its fields that are set
+	Month  time.Time // its first moment, if the days are AsOne
 	Secure bool      // an ID begins with its credential's name
 	Caller string    // for taking turns
 	// Reader, unless it is nil, gets no row that names a document or a matter which is kept from it.
@@ -99,10 +100,14 @@ func (o *Ops) spendHere(ctx context.Context, q spendOf) (spend.Page, error) {
 			}
 			return ctx.Err()
 		}
+		read := func(l *dedup.Ledger) error { return q.read(l, docs, count) }
+		if isInMonth := chargesInMonth(q.Month, at, o.node.Period()); q.AsOne && isInMonth != nil {
+			read = func(l *dedup.Ledger) error { return l.Only(isInMonth, count) }
+		}
 		return o.sums.Run(ctx, q.Caller, func() error {
 			ledgers, err := o.ledgersOf(ctx, dayOf{q.Shards, day})
 			for i := 0; i < len(ledgers) && err == nil; i++ {
-				err = ledgers[i].sum(ctx, day, func(l *dedup.Ledger) error { return q.read(l, docs, count) })
+				err = ledgers[i].sum(ctx, day, read)
 			}
 			return err
 		})
