@@ -26,7 +26,7 @@ func caps() *Scenario {
 			return cmp.Or(err, sleep(ctx, length/10))
 		})
 		capped, err := r.hold(ctx, "capped", p, length)
-		if err = cmp.Or(freeErr, setErr, err); err != nil {
+		if err = cmp.Or(freeErr, setErr, err, sleep(ctx, time.Second)); err != nil { // for the last edits to be answered
 			return err
 		}
 		dawn := capped.only("capped, in a day's first 2 s", func(rec *record) bool {
