@@ -333,18 +333,23 @@ func (m *capModel) drain() {
 	}
 }
 
+func newCapModel(seed uint64) *capModel {
+	m := &capModel{Rand: rand.New(rand.NewPCG(seed, 0)), days: [mesh.Sites]Day{5, 5, 5}, drawn: map[capDate]int64{}}
+	for site := range mesh.Everyone.All() {
+		m.boards[site] = NewBoard(site, MaxLimit)
+		m.boards[site].ExpectOnly([]mesh.Shard{0, 1, 2})
+		for shard := range mesh.Shard(capShards) {
+			m.shards[shard].members, m.shards[shard].replicas[site].Account = mesh.Everyone, NewAccount(shard, site, MaxLimit)
+		}
+	}
+	return m
+}
+
 func TestNoWalkPassesOrStrandsACap(t *testing.T) {
 	t.Parallel()
 	capped := 0
 	for seed := range *capWalks {
-		m := &capModel{Rand: rand.New(rand.NewPCG(seed, 0)), days: [mesh.Sites]Day{5, 5, 5}, drawn: map[capDate]int64{}}
-		for site := range mesh.Everyone.All() {
-			m.boards[site] = NewBoard(site, MaxLimit)
-			m.boards[site].ExpectOnly([]mesh.Shard{0, 1, 2})
-			for shard := range mesh.Shard(capShards) {
-				m.shards[shard].members, m.shards[shard].replicas[site].Account = mesh.Everyone, NewAccount(shard, site, MaxLimit)
-			}
-		}
+		m := newCapModel(seed)
 		for i := 0; i < 8000 && m.failure == nil; i++ {
 			if m.step(); i == 300 || i == 600 {
 				m.changeCap(0)
@@ -359,6 +364,21 @@ func TestNoWalkPassesOrStrandsACap(t *testing.T) {
 	}
 	if t.Logf("%d draws under a cap", capped); capped < 5*int(*capWalks) {
 		t.Errorf("only %d draws were under a cap", capped)
+	}
+}
+
+// A walk seldom lowers a cap between two requests of one account.
+func TestALoweredCapEndsTheRoomThatWasGranted(t *testing.T) {
+	m := newCapModel(0)
+	for i, limit := range []int64{5000, 15} {
+		m.changes = append(m.changes, Cap{ID: "agent:a", Limit: limit, Version: m.Uint64()})
+		for site := range mesh.Everyone.All() {
+			m.hear(site, len(m.changes))
+		}
+		m.shards[1].replicas[2].waiting = []Request{Request{Tokens: 10, Spender: SpenderOf("d", "a").In("m")}.ArrivedAt(m.now.Add(1))}
+		if refused := m.settle(mesh.Everyone); refused != i || m.failure != nil {
+			t.Fatalf("under a cap of %d, %d requests are refused: %v", limit, refused, m.failure)
+		}
 	}
 }
 

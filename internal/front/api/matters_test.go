@@ -60,6 +60,7 @@ func TestARestrictedMatterReachesNoOutsiderByAnyRoute(t *testing.T) {
 	}
 	f.definitely(n, f.admin, "PUT /v1/matters/zzq", `{"title":"zztitle","client":"zzclient","restricted":true,"team":[{"name":"ann","role":"editor"}]}`, 200)
 	f.definitely(n, f.admin, "PUT /v1/docs/zzletter/matter", `{"matter":"zzq"}`, 200)
+	f.definitely(n, f.admin, "PUT /v1/pool/caps/matter:zzq", `{"limit":1000}`, 200)
 	ann := f.as("ann", auth.Editor, "none")
 	for _, doc := range hidden {
 		seen := f.watchFor(f.Nodes[3], ann, "/v1/docs/"+doc+"/watch")
@@ -93,6 +94,9 @@ func TestARestrictedMatterReachesNoOutsiderByAnyRoute(t *testing.T) {
 	}
 }
 
+// markedValue finds one in JSON, in CSV, or in a cap's ID.
+var markedValue = regexp.MustCompile(`("|,|matter:)zz`)
+
 // askEveryRoute is given a cursor from before the matter had documents.
 func (f *firm) askEveryRoute(name, who string, hidden []string, since string) {
 	ask := func(request, body string) (a answer) {
@@ -109,6 +113,7 @@ func (f *firm) askEveryRoute(name, who string, hidden []string, since string) {
 		return name == "root" && slices.ContainsFunc(parts, func(part string) bool { return strings.Contains(pattern, part) })
 	}
 	cost := map[bool]string{true: "1", false: "0"}[name == "bot"]
+	bill := "by=doc,matter&month=" + time.Now().UTC().Format("2006-01")
 	for _, e := range endpoints { // Another test holds these to the router's table.
 		request, body := fill(e.pattern, e.body, name, cost)
 		request += e.queryOf(name)
@@ -126,11 +131,11 @@ func (f *firm) askEveryRoute(name, who string, hidden []string, since string) {
 			}
 		case e.pattern == "GET /v1/me" && name == "named": // It repeats the credential.
 		case isRead && !has(e.pattern, namesAllToAdministrators):
-			for _, query := range []string{"", "limit=1", "by=matter", "by=doc,for&format=csv", "q=title", "client=zzclient", "matter=zzq"} {
+			for _, query := range []string{"", "limit=1", "by=matter", "by=doc,for&format=csv", "q=title", "client=zzclient", "matter=zzq", "prefix=matter:", bill} {
 				if query != "" && strings.Contains(request, "?") {
 					break
 				}
-				if a := ask(strings.TrimSuffix(request+"?"+query, "?"), ""); strings.Contains(a.body, `"zz`) || strings.Contains(a.body, ",zz") || strings.Contains(cursorIn(a.body), "zz") {
+				if a := ask(strings.TrimSuffix(request+"?"+query, "?"), ""); markedValue.MatchString(a.body) || strings.Contains(cursorIn(a.body), "zz") {
 					f.Errorf("%s?%s, by %s: %.300s", e.pattern, query, name, a.body)
 				}
 			}
