@@ -35,11 +35,22 @@ The model is `TestNoWalkPassesOrStrandsACap`. It runs the real accounts over log
 
 In the simulator (`TestCapsUnderFaults`), 600 seeds had 2,211 days on which a cap was all but used up, and 536 edits that spent all the rest of one, 210 of them with a site lost. No cap was passed. One seed, 492, failed for another reason: a replaced process stopped with the message for a disk that was given up.
 
-MUTANTS
+Twelve rules were taken out in turn. The model catches eleven within 300 walks. The twelfth, an allowance that outlasts a change of its cap, passed 600 walks and 150 seeds of the simulator, so it has a test of its own. [An independent check](../measurements/check-of-caps.md) planted some on real processes too.
 
 ## Cost
 
-FIGURES
+`bench caps --cap 37500` on a quiet machine of 32 cores, four runs. That cap is a 400th of the pool, and each agent spends a third of it in a day of 20 s. So it asks for room far more often than in a real day. Times are the worst site's, in ms above the floor.
+
+| | under no cap | a cap on each of 400 agents |
+| --- | --- | --- |
+| p99 | 6.75, 6.77, 6.91, 7.14 | 7.23, 7.42, 6.20, 7.19 |
+| the three nodes' cores | 3.11, 3.09, 3.10, 3.10 | 3.23, 3.28, 3.12, 3.36 |
+| p99 in a day's first 2 s | | 6.4, 9.2, 6.2, 7.8 |
+| p99 in the 3 s in which all 400 caps are set | | 614, 521, 581, 601 |
+
+The aims were under 1 ms and 5%. The p99 moves by -0.7 to 0.65 ms. CPU rises by 0.6 to 8.4%, 5.0% at the median, so that aim is not shown. The capped part always comes second, on an older text, and no run has told those two causes apart. In a profile on crowded cores the caps' own functions take 1.2%, without their messages. The third run's figure for the first seconds is of two sites only.
+
+One saving is untried. An account asks ahead until it has half of a block, and the block doubles with each ask, so a busy account soon holds half of the cap. To ask only when half of the last grant is gone would send fewer notes, but make edits wait sooner when little is left.
 
 A paid edit under no cap has no more waits or messages. It adds to one or two rows of the day's draws at each replica, and 8 bytes to its entry if its document is in a matter.
 

@@ -69,15 +69,16 @@ test("the spend page shows what each document, agent and model has cost", async 
       body: JSON.stringify({ model: "large", max_tokens: 50, messages: [{ role: "user", content: "The Tenant shall pay." }] }),
     });
     const body = { id: "drafter:2", base, patches: [{ at: 0, insert: "x" }], reservation: call.headers.get("Quillmesh-Reservation") };
-    const paid = await client.call<{ tokens: number; day: string }>("/v1/docs/acme.deed/edits", { method: "POST", body });
+    const paid = await client.call<{ tokens: number }>("/v1/docs/acme.deed/edits", { method: "POST", body });
     await page.goto(`${url}/spend`);
-    await page.getByLabel("Month").fill(paid.day.slice(0, 7));
     const row = page.locator(".bill tr", { hasText: "acme" });
     await row.waitFor();
     const [name, count, unpriced, cost] = await row.locator("td").allTextContents();
     assert.deepEqual([name, count, unpriced, Number(cost)], ["acme", String(paid.tokens), "0", (paid.tokens * 2) / 1000]);
     const [bill] = await Promise.all([page.waitForEvent("download"), page.getByText("Download the bill").click()]);
     assert.match(readFileSync(await bill.path(), "utf8"), new RegExp(`,acme,,${paid.tokens * 2000},0\n`));
+    await page.getByLabel("Month").fill("2199-01");
+    await page.getByText("Nothing was charged to it.").waitFor();
   });
 });
 
