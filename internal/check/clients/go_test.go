@@ -68,6 +68,7 @@ func goCalls(ctx context.Context, c *client.Client, f facts) map[string]func() e
 		"restoreVersion": func() error { return c.RestoreVersion(ctx, doc, "signed", "ann", []byte("Paid.")) },
 		"deleteVersion":  func() error { return c.DeleteVersion(ctx, doc, "signed") },
 		"setTitle":       func() error { return c.SetTitle(ctx, doc, "Lease") },
+		"setSeen":        func() error { return failure(c.MarkSeen(ctx, doc, base, "")) },
 		"setBudget":      func() error { return c.SetBudget(ctx, doc, client.Limits{Limit: new(int64(500))}) },
 		"placeLegalHold": func() error { return c.PlaceLegalHold(ctx, doc) },
 		"liftLegalHold":  func() error { return c.LiftLegalHold(ctx, doc) },

@@ -109,7 +109,7 @@ var commands = map[string]string{
 
 func command(t *testing.T) driver {
 	binary := labtest.Binary(t)
-	const lacks = "restoreEdit restoreVersion createDocument reopenComment reserve editStructure counter nameVersion"
+	const lacks = "restoreEdit restoreVersion createDocument reopenComment reserve editStructure counter nameVersion setSeen"
 	return driver{has: slices.Collect(maps.Keys(commands)), lacks: lacks, forgets: true, run: func(s *scene, operations ...string) error {
 		var arguments []string
 		for _, word := range strings.Fields(commands[operations[0]]) {
@@ -139,7 +139,7 @@ var tools = map[string]string{
 
 func agentsTools(t *testing.T) driver {
 	binary := labtest.Binary(t)
-	return driver{has: slices.Collect(maps.Keys(tools)), lacks: notForAgents + "createDocument resolve edit accept reject setMatter refile", run: func(s *scene, operations ...string) error {
+	return driver{has: slices.Collect(maps.Keys(tools)), lacks: notForAgents + "createDocument resolve edit accept reject setMatter refile setSeen", run: func(s *scene, operations ...string) error {
 		session, err := sdk.NewClient(&sdk.Implementation{Name: "agent"}, nil).Connect(s.Context(), &sdk.CommandTransport{Command: s.program(binary, "mcp")}, nil)
 		s.must(err)
 		defer session.Close()

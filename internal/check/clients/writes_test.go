@@ -73,6 +73,7 @@ var writes = map[string]write{
 	"deleteVersion":  {after: []string{name}, shownBy: namedTexts, shownAs: `"versions":[]`},
 
 	"setTitle":       {shownBy: "$doc/title?fresh=true", shownAs: "Lease", undoneBy: []string{`PUT $doc/title {"title":"Sale"}`}, makesVersion: true},
+	"setSeen":        {shownBy: "$doc/seen?fresh=true", shownAs: `"version":"$base"`},
 	"setBudget":      {shownBy: budget, shownAs: `"limit":500`, undoneBy: []string{`PUT $doc/budget {"limit":100}`}},
 	"placeLegalHold": {shownBy: legalHold, shownAs: `"held":true`, undoneBy: []string{lift}},
 	"liftLegalHold":  {after: []string{hold}, shownBy: legalHold, shownAs: `"held":false`, undoneBy: []string{hold}},

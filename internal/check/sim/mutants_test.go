@@ -403,7 +403,7 @@ var mutants = []mutant{
 	one("erase-forgets-late-charge", "core/state/state.go", "if e.Erased && e.Record != nil {", "if false {"),
 	one("erase-snapshot-without-tombstones", "core/document/adopt.go", "a.erased = append(a.erased, doc)", ""),
 	one("adopted-records-have-no-rows", "core/document/adopt.go", "a.rows[doc.Name], rowsOf(doc.Document))", "a.rows[doc.Name], nil)"),
-	one("changes-being-saved-are-passed", "core/document/change_index.go", "if !d.isDirty && !d.erased {", "if false {"),
+	one("changes-being-saved-are-passed", "core/document/list_index.go", "if !d.isDirty && !d.erased {", "if false {"),
 	one("changes-are-read-while-listing", "core/service/changes.go", "if s.state.Docs.Listing() && !q.Now {", "if false {"),
 	one("erasure-has-no-position", "core/document/save.go", "Tombstone: buried.proto()", "Tombstone: tombstone{touched: buried.touched}.proto()"),
 }

@@ -6,6 +6,10 @@ import (
 	goparser "go/parser"
 	"go/token"
 	"go/types"
+	"io"
+	"os"
+	"os/exec"
+	"strings"
 	"testing"
 	"time"
 
@@ -76,9 +80,18 @@ var (
 	positions := token.NewFileSet()
 	source, err := goparser.ParseFile(positions, "types.go", string(files["client/rest/types.go"])+use, 0)
 	if err == nil {
-		_, err = (&types.Config{Importer: importer.Default()}).Check("rest", positions, []*ast.File{source}, nil)
+		_, err = (&types.Config{Importer: importer.ForCompiler(positions, "gc", exportsOf)}).Check("rest", positions, []*ast.File{source}, nil)
 	}
 	if err != nil {
 		t.Errorf("the Go client's types: %v", err)
 	}
+}
+
+// exportsOf asks the go command where a package's compiled types are, which a test that was built with -trimpath cannot know itself.
+func exportsOf(path string) (io.ReadCloser, error) {
+	file, err := exec.Command("go", "list", "-export", "-f", "{{.Export}}", path).Output()
+	if err != nil {
+		return nil, err
+	}
+	return os.Open(strings.TrimSpace(string(file)))
 }

@@ -93,6 +93,9 @@ func TestTheLedgerHasTheProvidersOwnCounts(t *testing.T) {
 	if err := f.node(far).Start(); err != nil {
 		f.Fatal(err)
 	}
+	if err := f.node(far).WaitReady(t.Context()); err != nil {
+		f.Fatal(err)
+	}
 
 	billed, all := map[string]spend.Split{}, spend.Split{}
 	for _, line := range f.provider.Bill() {
