@@ -70,7 +70,11 @@ func onDisk(segments []Segment) []openSegment {
 // A short history is reported if its text shelves versions, since those are cheap to index only until then.
 func (s *Set) noteGrowth(d *Document, e *Edit) {
 	edits := d.version.Sum()
-	manySmall, oneLarge := (edits >= s.tuning.ShortEdits || d.shelves) && edits%max(s.tuning.GrowthEdits, 1) == 0, e.Payload != nil && edits > 1
+	hasGrown := edits%max(s.tuning.GrowthEdits, 1) == 0
+	if hasGrown {
+		s.notePace(d)
+	}
+	manySmall, oneLarge := hasGrown && (edits >= s.tuning.ShortEdits || d.shelves), e.Payload != nil && edits > 1
 	if (manySmall || oneLarge) && ownerOf(d.name) == d.name && !slices.Contains(s.grown, d.name) {
 		s.grown = append(s.grown, d.name)
 	}

@@ -117,6 +117,8 @@ func (s *Set) shelveIfDue() {
 		if stay <= longest {
 			r.due = r.usedSince(now.Add(-s.stayOf(d)))
 		}
+		s.shelveIfCalm(d)
+		d.busyText.staysWhole = d.busyText.staysWhole && stay > longest/4
 		// A list of conflicts is asked for far more often than an old version, so their details wait for a share that is half full.
 		r.detailsAreDue = stay <= longest/4 && now.Sub(r.detailsUsedAt) >= s.stayOf(d) && s.format.On().Has(wire.ShelvedDetails)
 		if d.text != nil && s.shelve(d) {
@@ -126,10 +128,12 @@ func (s *Set) shelveIfDue() {
 	}
 }
 
-// shelve tells a text what may leave memory, and reports whether there is anything.
+// shelve tells a text what may leave memory, and reports whether there is anything. Short memory outranks a busy text's staying whole.
 func (s *Set) shelve(d *Document) bool {
-	versions := s.shelveVersions(d)
-	return s.shelveDetails(d) || versions
+	versions, details := s.shelveVersions(d), s.shelveDetails(d)
+	d.busyText.staysWhole = d.busyText.staysWhole && !versions && !details
+	d.text.StayWhole(d.busyText.staysWhole)
+	return versions || details
 }
 
 // shelveDetails asks less of a text that has a cold history already, since its sweeps then get cheaper too.

@@ -346,3 +346,41 @@ func TestOldVersionsCanBeReadWhileTheirImageIsOnItsWayToTheDisk(t *testing.T) {
 		t.Error("no image was written")
 	}
 }
+
+// A text that stays whole has no snapshot, so none of its edits is merged twice.
+func TestABusyTextStaysWholeUntilItsEditsOrTheMemoryRunOut(t *testing.T) {
+	t.Parallel()
+	for _, end := range []string{"its edits pause", "memory gets short"} {
+		r := newSteadyRig(t, 1, 1<<30, 2*time.Minute)
+		r.tuning.GrowthEdits = 1024
+		d := r.Get(r.docs[0])
+		first, want := d.version, r.read(d.name)
+		edit := func(count int, each time.Duration) {
+			for i := range count {
+				r.Apply(d, r.edit(d.name, fmt.Sprint("w:", r.applied[0]), text.Patch{At: r.random.IntN(7000), Delete: 1, Insert: "x"}), nil, r)
+				if i%50 == 49 {
+					r.pass(50 * each)
+					r.read(d.name)
+				}
+			}
+		}
+		if edit(9000, time.Millisecond); d.text.HasColdHistory() {
+			t.Fatal("a busy text has a cold history, with memory to spare")
+		}
+		r.pass(10 * time.Second)
+		if edit(3000, time.Millisecond); d.text.HasColdHistory() {
+			t.Fatal("a short stall gave it a cold history")
+		}
+		if end == "memory gets short" {
+			r.node.texts.Add(r.node.limit * 3 / 4)
+			edit(3000, 4*time.Millisecond)
+		} else {
+			for range 10 {
+				r.pass(5 * time.Second)
+			}
+		}
+		if r.settle(); !d.text.IsCold(first) || r.textAt(d.name, first) != want {
+			t.Errorf("%s: the first version is still in memory, or reads differently", end)
+		}
+	}
+}

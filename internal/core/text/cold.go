@@ -215,8 +215,9 @@ func (a *coldHistory) restore(version mesh.Vector, limits *limits, stopped func(
 		d.IgnoreConflicts()
 	}
 	if err == nil {
-		d.stopped = stopped
+		d.stopped, d.patches.excerpts.isBrief = stopped, true
 		err = a.log.replay(d)
+		d.patches.excerpts.isBrief = false
 	}
 	if err != nil || d.version != version {
 		panic(fmt.Errorf("%w: it does not lead to version %v: %v", ErrWrongHistory, version, err))
@@ -250,7 +251,7 @@ func (d *Doc) KeepInMemoryFrom(v mesh.Vector) {
 	if v = v.Meet(d.version); d.watermark.Includes(v) {
 		return
 	}
-	if d.coldHistory == nil {
+	if d.staysWhole = false; d.coldHistory == nil {
 		d.startColdHistory(d.watermark)
 	}
 	if a := d.coldHistory; a != nil {
@@ -299,7 +300,11 @@ func (d *Doc) SnapshotWeight() (weight int, canWait bool) {
 
 // maintainColdHistory starts or ends the cold history, and lets the versions that it holds go from memory if they are not in use.
 func (d *Doc) maintainColdHistory() {
-	a, isMostlyHistory := d.coldHistory, d.isMostlyHistory()
+	a, isMostlyHistory := d.coldHistory, d.IsMostlyHistory()
+	if d.staysWhole && (a == nil || d.isWhole()) {
+		d.coldHistory = nil
+		return
+	}
 	if a == nil {
 		if isMostlyHistory {
 			d.startColdHistory(d.version)
@@ -331,7 +336,12 @@ func (a *coldHistory) adoptLastImage() {
 	}
 }
 
-func (d *Doc) isMostlyHistory() bool {
+// StayWhole keeps a document from getting a cold history by itself, and ends one that has let nothing go yet. KeepInMemoryFrom and ShelveDetails undo it.
+// Each edit of a document that has one is merged a second time, for a snapshot.
+func (d *Doc) StayWhole(stays bool) { d.staysWhole = stays }
+
+// IsMostlyHistory is true of a short text with a long window.
+func (d *Doc) IsMostlyHistory() bool {
 	window, limits := d.version.Sum()-d.Watermark().Sum(), &d.limits.coldHistory
 	return window >= limits.minWindow && uint64(d.history.newestSum) <= window*uint64(limits.charsPerEdit)
 }

@@ -11,7 +11,7 @@ import "slices"
 // ShelveDetails says that the details of conflicts are unlikely to be used. Tidy lets them go from memory once an image has them: see AwaitsImage.
 // Images then have formatWithoutDetails.
 func (d *Doc) ShelveDetails() {
-	if d.coldHistory == nil {
+	if d.staysWhole = false; d.coldHistory == nil {
 		d.startColdHistory(d.watermark)
 	}
 	if d.coldHistory != nil {
