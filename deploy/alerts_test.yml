@@ -150,6 +150,20 @@ tests:
           - exp_labels: {instance: troubled, severity: warning}
             exp_annotations:
               summary: Over nine tenths of today's pool is spent or held. See quillmesh pool and quillmesh holds, or raise it with quillmesh limit.
+  # The looping agent would empty the pool in four minutes. The other spends half of it in a working day.
+  - interval: 15s
+    input_series:
+      - {series: 'quillmesh_pool_agent_spent_tokens{agent="looping",instance="troubled"}', values: '0+900000x16'}
+      - {series: 'quillmesh_pool_agent_spent_tokens{agent="busy",instance="troubled"}', values: '0+4000x16'}
+      - {series: 'quillmesh_pool_agent_spent_tokens{instance="troubled"}', values: '0+900000x16'}
+      - {series: 'quillmesh_pool_limit_tokens{instance="troubled"}', values: '15000000x16'}
+    alert_rule_test:
+      - alertname: QuillmeshAgentSpendingFast
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {instance: troubled, severity: critical, agent: looping}
+            exp_annotations:
+              summary: At this rate looping would spend a whole day's pool within an hour. Pause it with quillmesh cap agent:looping 0.
   - interval: 1m
     input_series:
       - {series: 'quillmesh_http_refusals_total{code="no_headroom",instance="well"}', values: '7x20'}
@@ -161,7 +175,7 @@ tests:
         exp_alerts:
           - exp_labels: {instance: troubled, severity: warning, code: no_headroom}
             exp_annotations:
-              summary: Agents keep being refused for lack of tokens. See quillmesh pool, and the budgets of their documents.
+              summary: Agents keep being refused for lack of tokens. See quillmesh pool, quillmesh cap, and the budgets of their documents.
   - interval: 1m
     input_series:
       - {series: 'quillmesh_disk_free_bytes{instance="well"}', values: '500x20'}
@@ -239,3 +253,31 @@ tests:
               summary: >-
                 Writes wait in 21 of this node's shards, for northmoor/n1. Paid edits have stopped in every shard.
                 The risk of an override in these shards is: none. Read quillmesh status before you override.
+  - interval: 1m
+    input_series:
+      - {series: 'quillmesh_backup_age_seconds{instance="well",site="a"}', values: '2x90'}
+      - {series: 'quillmesh_backup_age_seconds{instance="troubled",site="b"}', values: '2+60x90'}
+      - {series: 'quillmesh_backup_age_seconds{instance="later",site="c"}', values: '2x20 62+60x70'}
+      - {series: 'quillmesh_backup_expiry_failing{instance="well"}', values: '1 0x90'}
+      - {series: 'quillmesh_backup_expiry_failing{instance="troubled"}', values: '1x90'}
+    alert_rule_test:
+      - {alertname: QuillmeshBackupOld, eval_time: 2m}
+      - alertname: QuillmeshBackupOld
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {instance: troubled, site: b, severity: warning}
+            exp_annotations:
+              summary: This node's latest changes are not in the backup. It may be shipping new bases after a crash or a move. Otherwise its log says why.
+      - {alertname: QuillmeshBackupOldAtTwoSites, eval_time: 15m}
+      - alertname: QuillmeshBackupOldAtTwoSites
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: Two sites' backups are old, so a loss of all sites could lose recent edits. Run quillmesh backups verify, and read the nodes' logs.
+      - alertname: QuillmeshBackupsDoNotExpire
+        eval_time: 70m
+        exp_alerts:
+          - exp_labels: {instance: troubled, severity: warning}
+            exp_annotations:
+              summary: Expired backups, which may hold erased text, cannot be deleted. This node's log says why.

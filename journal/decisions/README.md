@@ -103,6 +103,7 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 - [Unequal flags](unequal-flags.md): why the retention of history is one setting, and why the least `--memory` sets every site's limits.
 - [Closed after a restore](closed-after-a-restore.md): why only administrators get in until one confirms, and why that is a record in the list of revocations.
 - [Backups](backups.md): converting the disks of 0.1 one node at a time, and the tokens that a restore of node groups counted twice.
+- [Continuous backups](continuous-backups.md): one stream of commits for each node, with bases among them that need no frozen view.
 - [IDs and ledgers expire](expiry.md): each site thins its own archive, and forgets an ID only when no site could apply its retry.
 - [The log stays in Pebble](disk-log.md): a segment log was built, was a little faster, and was removed.
 - [The WAL goes past the page cache](direct-wal.md): whole blocks into filled files, and a simulated disk that tears them.
@@ -132,6 +133,7 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 
 ## What clients meet
 
+- [Search across documents, and what needs me](search-across-documents.md): postings in a Pebble of their own, in the order of names, with every hit read from its text; why not bleve.
 - [Events](events.md): positions in the records and one encrypted cursor, in the place of a log of events; a miss that only real processes showed.
 - [Silent nodes](silent-nodes.md): a client leaves one only for a node that has just proved quicker.
 - [An edit's way through HTTP](api-edit-path.md): a strict parser, and bounded memory for slow clients.
@@ -145,6 +147,8 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 - [Walls and shares](walls.md): rules that never change, in the revocations' list, and why someone behind a wall is refused whatever is about all documents.
 - [One function for rights](one-function-for-rights.md): every route, list and replica asks the same decision.
 - [Matters](matters.md): settings in the policy list, why a change replaces by tag and depth, and 100,000 of them in a node.
+- [Caps](caps.md): allowances in memory, one granter, and a logged promise in place of logged grants.
+- [Bills](bills.md): a call keeps the rates of its time, and when a month is final.
 - [The details of a charge](charge-details.md): a time, a matter and four counts in the op that makes it.
 - [Single sign-on](sign-on.md): no state at the nodes, one ID for each login, and a key that cannot make an administrator.
 - [The audit log](audit-log.md): a stream for each process, and what a flood of refusals costs.

@@ -17,7 +17,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
-// Request is one of *Edit, *Import, *Verdict, *Create, *Read, *History, *Staleness, *Barrier, *List, *Summaries, *Changes, *Announce, *Seen, *Ledger, *Totals, *Holds, *PoolRequest, *Get, *Set, *Erase, *Lapsed and *Decisions.
+// Request is one of *Edit, *Import, *Verdict, *Create, *Read, *Glance, *History, *Staleness, *Barrier, *List, *Summaries, *Changes, *Announce, *Seen, *Ledger, *Totals, *CapUse, *Closed, *Holds, *PoolRequest, *Get, *Set, *Erase, *Lapsed and *Decisions.
 // Each gets exactly one Answer, within Config.Patience, unless the replica is thrown away.
 type Request interface {
 	// try answers the request or logs an entry for it, and returns nil;
@@ -188,6 +188,7 @@ type Answer struct {
 	IDsGivenUp bool // an override may have given up some of the document's, and so some of its Verdicts
 
 	ChangePage *ChangePage
+	Glimpse    *Glimpse
 
 	Reading    *Reading
 	Past       *Past
@@ -201,6 +202,8 @@ type Answer struct {
 	Holds      *pool.HoldList
 	Erased     []string // see ErasedWithHolds
 	Budget     *pool.BudgetUse
+	CapUse     *pool.CapUse
+	IsClosed   bool
 }
 
 // Reading is a document at one moment. It may be used on any goroutine.

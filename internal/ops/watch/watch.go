@@ -78,6 +78,7 @@ type source struct {
 
 	subscription *loop.Subscription
 	at           feed.Position // where the subscription was last read
+	asOf         time.Time     // of that
 	spare        []feed.Edit
 	lastTaken    int // bytes of events
 	beatAt       time.Time
@@ -120,10 +121,13 @@ func (s *source) Take(from feed.Position) (feed.Update, bool) {
 
 func (s *source) take() (u feed.Update, ok bool) {
 	drawn, ok := s.subscription.Draw(s.spare)
+	if ok || drawn.Head == s.at {
+		s.asOf = s.node.TimeOf(drawn.FreshAt)
+	}
 	if !ok {
 		return u, false
 	}
-	u = feed.Update{Head: drawn.Head, AsOf: s.node.TimeOf(drawn.FreshAt)}
+	u = feed.Update{Head: drawn.Head, AsOf: s.asOf}
 	if drawn.Head != s.at {
 		u.Events = feed.ChangeEvent(drawn.Head.Version, drawn.Edits)
 	}
@@ -141,8 +145,9 @@ func (s *source) subscribe(ctx context.Context, p pull) (update, error) {
 		return update{}, err
 	}
 	s.subscription, s.at, s.beat = subscription, start.Head, time.NewTimer(feed.BeatEvery)
+	s.asOf = s.node.TimeOf(start.FreshAt)
 	s.setBeat()
-	return update{Gap: start.Head != p.From, Head: start.Head, AsOf: s.node.TimeOf(start.FreshAt), Beat: true}, nil
+	return update{Gap: start.Head != p.From, Head: start.Head, AsOf: s.asOf, Beat: true}, nil
 }
 
 // Feeds beat only at multiples of beatGrid since gridOrigin. Many then share the waking of one thread, which is most of an idle feed's cost.
@@ -155,8 +160,6 @@ func (s *source) setBeat() {
 	s.beat.Reset(time.Until(s.beatAt))
 }
 
-var errSubscriptionBroke = errors.New("the replica has stopped, or jumped to a snapshot")
-
 func (s *source) draw(ctx context.Context) (feed.Update, error) {
 	select {
 	case <-s.subscription.Wake():
@@ -167,8 +170,9 @@ func (s *source) draw(ctx context.Context) (feed.Update, error) {
 	s.node.AwaitShowing()
 	u, ok := s.take()
 	if !ok {
+		// This is the last news until another replica answers, which gets a whole beat's time for that.
 		s.Close()
-		return feed.Update{}, errSubscriptionBroke
+		return feed.Update{Head: s.at, AsOf: s.asOf, Beat: true}, nil
 	}
 	if u.Beat = !time.Now().Before(s.beatAt); u.Beat {
 		s.setBeat()
