@@ -215,9 +215,8 @@ func (a *coldHistory) restore(version mesh.Vector, limits *limits, stopped func(
 		d.IgnoreConflicts()
 	}
 	if err == nil {
-		d.stopped, d.patches.excerpts.isBrief = stopped, true
+		d.stopped = stopped
 		err = a.log.replay(d)
-		d.patches.excerpts.isBrief = false
 	}
 	if err != nil || d.version != version {
 		panic(fmt.Errorf("%w: it does not lead to version %v: %v", ErrWrongHistory, version, err))
