@@ -36,6 +36,7 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 - [Old versions stay on the disk](shelved-versions.md): when memory is short they lie in chunks of the image, and the contract's window is kept.
 - [Conflicts' details on the disk](details-on-disk.md): when memory is short they are only in the cold history. Why that does not help one large document.
 - [What comes back from the disk pushes no text out](stopovers.md): why a crowd of old bases stopped a node, and when the history's index reads versions.
+- [A busy text stays whole while memory is plentiful](busy-texts-stay-whole.md): why CPU rose as texts aged.
 - [Closed days of the pool's draws stay on the disk](closed-days-on-disk.md): a late op reads its day again.
 - [One busy document](one-busy-document.md): jobs that follow one another and answer for the text, an index on several cores, and the hot clause that is now the limit.
 - [Lighter scenes and quicker images](lighter-images.md): a seventh off Peak's heap, and a fifth off the engine's time.
