@@ -173,7 +173,7 @@ var mutants = []mutant{
 	one("successor-forgets-votes", "core/replica/handoff.go", "ResetVote(h.Votes.Voted)", "ResetVote(mesh.Vector{})"),
 	one("successor-forgets-commits", "core/replica/handoff.go", "r.logs.Learn(h.Committed)", ""),
 	one("successor-forgets-promise", "core/view/state.go", "s.Disk, s.Successor = disk, true", "s.Disk, s.Successor, s.Promised = disk, true, old.Installed"),
-	one("successor-of-a-pledged-incarnation", "core/view/handoff.go", " && h.State.Pledge == 0", ""),
+	one("successor-of-a-pledged-incarnation", "core/view/handoff.go", " && s.Pledge == 0", ""),
 	one("successor-uses-old-hard-states", "core/view/handoff.go", "\tm.save(nil)\n", "\tm.save(nil)\n\tm.changedAt = mesh.Moment{}\n"),
 	one("successor-votes", "core/view/rights.go", " || m.state.Successor", ""),
 	one("successor-writes", "core/view/rights.go", " && !m.state.Successor", ""),
