@@ -90,4 +90,4 @@ The last form was not timed on the quiet machine. **The whole load has not been 
 - If many documents get old bases at once, as when a site's clients retry after an outage with memory full, each pays that second, and they queue. That time is charged to no writer.
 - Damage to a shelved chunk has the text fetched from another site, even if it is in memory.
 - A reader who began before a text was unloaded can find its chunks gone, and gets 503. One who began before a new snapshot keeps their bytes.
-- The history's index decodes the old versions when it is behind them, and so waits until it lacks an eighth of the whole window.
+- The history's index decodes the old versions when it is behind them. It now [reads them before they go](stopovers.md#the-historys-index).

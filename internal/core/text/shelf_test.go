@@ -95,8 +95,21 @@ func TestAShelvedTextAgreesWithModel(t *testing.T) {
 	})
 }
 
+// withDetails is onlyWhenAsked for sites that shelve the details of conflicts too.
+const withDetails = onlyWhenAsked + 1
+
+// The same law, for the details of conflicts.
+func TestATextWithShelvedDetailsAgreesWithModel(t *testing.T) {
+	runHistories(t, *seeds/2, func(s *limits) {
+		s.coldHistory = coldLimits{minWindow: withDetails, maxWeight: 1 << 20, maxLogWeight: 500 * s.leafSegments}
+	})
+}
+
 func (w *world) shelve(s mesh.Site) {
 	d, disk, random := w.sites[s].doc, &w.disks[s], w.shelfRand
+	if w.limits.coldHistory.minWindow == withDetails && random.IntN(2) == 0 {
+		d.ShelveDetails()
+	}
 	if random.IntN(3) == 0 {
 		d.KeepInMemoryFrom(w.held[len(w.held)-1-random.IntN(min(len(w.held), 1<<random.IntN(6)))].Join(d.Watermark()))
 	}
@@ -264,5 +277,28 @@ func TestAShelvedLogIsAnOrdinaryColumn(t *testing.T) {
 	})
 	if r.err != nil || !bytes.Equal(snapshot, a.snapshot.image.bytes()) {
 		t.Errorf("the snapshot reads differently: %v", r.err)
+	}
+}
+
+// The law: a text's weight depends on the authors that it has now, and not on how many it has ever had at once.
+func TestAuthorsOfOldVersionsLeaveNoGapsBehind(t *testing.T) {
+	t.Parallel()
+	d := New()
+	for i := range 3000 {
+		v := d.Version()
+		rewrite := Patch{At: i % 50, Delete: bit(i >= 50), Insert: "x"}
+		d.Apply(&Edit{Base: v, Seen: v, Key: uint64(i), Author: Author{Name: fmt.Sprint("writer-", i)}, Patches: []Patch{rewrite}})
+	}
+	newest, before := d.Version(), d.Freeze()
+	want := before.Passages(newest, 0, 50)
+	d.Settle(newest)
+	tidyAll(d)
+	for name, f := range map[string]*Frozen{"swept": d.Freeze(), "decoded": must(Decode(d.Freeze().Encode())).Freeze(), "frozen before": before} {
+		if !slices.Equal(f.Passages(newest, 0, 50), want) {
+			t.Errorf("%s: the authors differ", name)
+		}
+	}
+	if len(want) != 50 || d.names.count > 60 {
+		t.Errorf("%d authors have %d places", len(want), d.names.count)
 	}
 }
