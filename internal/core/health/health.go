@@ -46,6 +46,7 @@ type Answer struct {
 type Detector struct {
 	silence time.Duration // stretched
 	stretch Stretch
+	hush    hush
 	now     mesh.Instant
 	sites   [mesh.Sites]site
 	links   [mesh.Sites]Link
@@ -81,6 +82,9 @@ func (d *Detector) SetTime(now mesh.Instant) {
 	d.regrade()
 }
 
+// Stalled says that the replica's cycle begins so long after it was due.
+func (d *Detector) Stalled(by time.Duration) { d.hush.stalled += max(by, 0) }
+
 // Answered records the answer to a probe.
 func (d *Detector) Answered(s mesh.Site, answer Answer) {
 	site := &d.sites[s]
@@ -93,6 +97,11 @@ func (d *Detector) Answered(s mesh.Site, answer Answer) {
 			site.savingSince = mesh.Moment{}
 		} else if site.savingSince.IsZero() {
 			site.savingSince = mesh.At(d.now)
+		}
+	}
+	if d.hush.end(d.now, site.pace.silence) {
+		for s := range d.sites {
+			d.sites[s].pace.Skip()
 		}
 	}
 	site.pace.Answered(d.now)

@@ -75,3 +75,18 @@ func (p *Pace) Skip() { p.answered = mesh.Moment{} }
 // Stretch is what the limits need, if this one's usual gaps are to take half of the shortest. It is 1 unless gaps take a third of the time.
 // One that has fallen silent keeps the pace that it had.
 func (p *Pace) Stretch() Stretch { return max(p.stretch, 1) }
+
+// hush is the time since anybody last answered. A judge that keeps its own time and hears nobody has lost its links.
+// That says nothing of the others' pace, and must not make it slow to notice a death once the links are back.
+type hush struct {
+	began   mesh.Moment
+	stalled time.Duration // the part in which the judge itself did not run
+}
+
+// end takes an answer, and reports whether the judge has been cut off until now.
+func (h *hush) end(now mesh.Instant, silence time.Duration) (wasCutOff bool) {
+	lasted := now.Since(h.began)
+	wasCutOff = lasted >= 2*silence/overdueShare && h.stalled < lasted/2
+	*h = hush{began: mesh.At(now)}
+	return wasCutOff
+}
