@@ -55,6 +55,7 @@ type BatchAnswer struct {
 		Title      string   `json:"title,omitzero"`
 		Code       string   `json:"code,omitzero"`
 		Detail     string   `json:"detail,omitzero"`
+		Cap        string   `json:"cap,omitzero"`
 		RetryAfter int      `json:"retry_after,omitzero"` // in seconds, where an edit alone would have had the header Retry-After
 	} `json:"results"` // one for each edit, in the same order
 }
@@ -103,6 +104,25 @@ type BudgetLimits struct {
 	AgentLimit *int64 `json:"agent_limit,omitzero"` // each agent's tokens a day in this document; no cap if null or absent
 }
 
+type CapAnswer struct {
+	ID       string    `json:"id"`    // agent:NAME, matter:ID, or agent:* for each agent with no cap of its own
+	Limit    int64     `json:"limit"` // null if there is none
+	Day      time.Time `json:"day,omitzero"`
+	Used     int64     `json:"used"`              // what is spent or held today; for agent:*, by the agent under it that has used most
+	Conflict bool      `json:"conflict,omitzero"` // changes have raced, and this is the lowest of them until the next
+	Stale    bool      `json:"stale"`
+}
+
+type CapRequest struct {
+	Limit int64 `json:"limit"` // tokens a day; 0 pauses, and null removes the cap
+}
+
+type CapsAnswer struct {
+	Caps  []ListedCap `json:"caps"`
+	Next  string      `json:"next,omitzero"` // the after of the next page; absent on the last
+	Stale bool        `json:"stale"`
+}
+
 type CatchUpAnswer struct {
 	Version    string  `json:"version"`
 	Others     []Patch `json:"others"`      // first: every deletion from the text at since, and everyone else's inserts
@@ -144,6 +164,7 @@ type ChargeAnswer struct {
 	CacheWrite int64     `json:"cache_write,omitzero"`
 	Output     int64     `json:"output,omitzero"`
 	Unknown    int64     `json:"unknown,omitzero"` // charged without a usage from the provider
+	Cost       *int64    `json:"cost,omitzero"`    // in millionths of the firm's currency, at the price when the call began; absent without a price or a usage
 }
 
 type ClauseAnswer struct {
@@ -305,6 +326,7 @@ type DocumentAnswer struct {
 	Changed time.Time `json:"changed,omitzero"` // the latest time of any edit, suggestion, comment or title
 	Matter  string    `json:"matter,omitzero"`
 	Unseen  *bool     `json:"unseen,omitzero"` // in a list: it has changed since the caller's place in it, or they have none
+	Open    *Open     `json:"open,omitzero"`   // in a list: what waits in it
 	Stale   bool      `json:"stale"`
 }
 
@@ -371,6 +393,13 @@ type FilingRequest struct {
 	Matter string `json:"matter"`
 }
 
+type FindAnswer struct {
+	Matches []Hit  `json:"matches"`          // one for each document, in the order of their names
+	Next    string `json:"next,omitzero"`    // the after of the next page; absent on the last. A page may be short and still have one
+	Partial bool   `json:"partial,omitzero"` // some documents are still to be indexed, and may be missing: ask again shortly
+	Stale   bool   `json:"stale"`
+}
+
 type FinishSignInRequest struct {
 	Redirect string `json:"redirect"` // as it was at the beginning
 	Secret   string `json:"secret"`   // from the beginning
@@ -430,6 +459,17 @@ type HistoryEntry struct {
 type HistoryPatch struct {
 	Deleted  string `json:"deleted"`
 	Inserted string `json:"inserted"`
+}
+
+type Hit struct {
+	Doc         string `json:"doc"`
+	Matter      string `json:"matter,omitzero"`
+	Version     string `json:"version"` // to which from and to belong
+	From        int    `json:"from"`
+	To          int    `json:"to"`
+	Label       string `json:"label,omitzero"` // the computed number of the paragraph in which it starts
+	Excerpt     string `json:"excerpt"`        // the words with some of the text on each side
+	ExcerptFrom int    `json:"excerpt_from"`   // the offset at which the excerpt begins
 }
 
 type HoldsAnswer struct {
@@ -504,14 +544,23 @@ type Line struct {
 }
 
 type ListAnswer struct {
-	Docs  []ListedDocument `json:"docs"`
-	Next  string           `json:"next,omitzero"` // the after of the next page; absent on the last
-	Stale bool             `json:"stale"`
+	Docs    []ListedDocument `json:"docs"`
+	Next    string           `json:"next,omitzero"`    // the after of the next page; absent on the last
+	Partial bool             `json:"partial,omitzero"` // some documents are still to be counted, so open and needs may be out of date: ask again shortly
+	Stale   bool             `json:"stale"`
 }
 
 type ListView struct {
 	ID     string   `json:"id"`
 	Labels []string `json:"labels"`
+}
+
+type ListedCap struct {
+	ID       string    `json:"id"`    // agent:NAME, matter:ID, or agent:* for each agent with no cap of its own
+	Limit    int64     `json:"limit"` // null if there is none
+	Day      time.Time `json:"day,omitzero"`
+	Used     int64     `json:"used"`              // what is spent or held today; for agent:*, by the agent under it that has used most
+	Conflict bool      `json:"conflict,omitzero"` // changes have raced, and this is the lowest of them until the next
 }
 
 type ListedCredential struct {
@@ -536,6 +585,7 @@ type ListedDocument struct {
 	Changed time.Time `json:"changed,omitzero"` // the latest time of any edit, suggestion, comment or title
 	Matter  string    `json:"matter,omitzero"`
 	Unseen  *bool     `json:"unseen,omitzero"` // in a list: it has changed since the caller's place in it, or they have none
+	Open    *Open     `json:"open,omitzero"`   // in a list: what waits in it
 }
 
 type ListedHold struct {
@@ -645,6 +695,12 @@ type MemoryStatus struct {
 	Warning          string        `json:"warning,omitzero"`
 }
 
+type ModelPrices struct {
+	Model    string  `json:"model"`
+	Prices   []Price `json:"prices"`            // earliest first
+	Conflict bool    `json:"conflict,omitzero"` // changes have raced, and the higher rates hold until the next
+}
+
 type NameRequest struct {
 	Version string `json:"version"`
 	Author  string `json:"author,omitzero"` // with security on, the credential's name is used instead
@@ -705,6 +761,13 @@ type ObjectView struct {
 	Kind  string `json:"kind"`
 	Label string `json:"label,omitzero"`
 	Text  string `json:"text,omitzero"`
+}
+
+type Open struct {
+	Suggestions int `json:"suggestions"` // undecided
+	Comments    int `json:"comments"`    // threads that are not resolved
+	Conflicts   int `json:"conflicts"`
+	ToCheck     int `json:"to_check"`
 }
 
 type Operation struct {
@@ -822,6 +885,31 @@ type PreviewAnswer struct {
 	Warning  string `json:"warning,omitzero"`  // for a person to read before the next turn is sent
 }
 
+type Price struct {
+	From       time.Time `json:"from"`        // it holds for calls that begin from then, until the next price's
+	Input      int64     `json:"input"`       // whole millionths of the firm's currency for a million tokens, as are the next three
+	CacheRead  int64     `json:"cache_read"`  // that of input, if it is left out
+	CacheWrite int64     `json:"cache_write"` // likewise
+	Output     int64     `json:"output"`
+}
+
+type PriceListAnswer struct {
+	Models []ModelPrices `json:"models"`
+	Next   string        `json:"next,omitzero"` // the after of the next page; absent on the last
+	Stale  bool          `json:"stale"`
+}
+
+type PricesAnswer struct {
+	Model    string  `json:"model"`
+	Prices   []Price `json:"prices"`            // earliest first
+	Conflict bool    `json:"conflict,omitzero"` // changes have raced, and the higher rates hold until the next
+	Stale    bool    `json:"stale"`
+}
+
+type PricesRequest struct {
+	Prices []Price `json:"prices"` // all of the model's prices; none leaves its calls unpriced
+}
+
 type PrintedMargin struct {
 	Left      []PrintedRun `json:"left"`
 	Centre    []PrintedRun `json:"centre"`
@@ -865,6 +953,7 @@ type ProblemAnswer struct {
 	Status  int     `json:"status"`
 	Code    string  `json:"code"`
 	Detail  string  `json:"detail"`
+	Cap     string  `json:"cap,omitzero"`     // the ID of the cap that refused it
 	Matches []Match `json:"matches,omitzero"` // the first places that an ambiguous quotation matches
 }
 
@@ -1211,13 +1300,14 @@ type SliceRun struct {
 
 type SpendAnswer struct {
 	Rows  []SpendRow  `json:"rows"`
-	Next  string      `json:"next,omitzero"` // the after of the next page; absent on the last
-	Days  []time.Time `json:"days"`          // the days that were asked for, including those on which nothing was spent
+	Next  string      `json:"next,omitzero"`  // the after of the next page; absent on the last
+	Days  []time.Time `json:"days"`           // the days that were asked for, including those on which nothing was spent; of a month, those that have charges
+	Final *bool       `json:"final,omitzero"` // only of a month: it is over, its calls are all charged, and its rows will never change
 	Stale bool        `json:"stale"`
 }
 
 type SpendRow struct {
-	Day        time.Time `json:"day"`
+	Day        time.Time `json:"day,omitzero"` // absent in a month's rows
 	Doc        string    `json:"doc,omitzero"`
 	Agent      string    `json:"agent,omitzero"`
 	Model      string    `json:"model,omitzero"`  // absent for tokens that an agent declared
@@ -1230,8 +1320,10 @@ type SpendRow struct {
 	Input      int64     `json:"input"`    // a model's input, without what was cached
 	CacheRead  int64     `json:"cache_read"`
 	CacheWrite int64     `json:"cache_write"`
-	Output     int64     `json:"output"`  // with the model's reasoning
-	Unknown    int64     `json:"unknown"` // charged for a model call without a usage from its provider
+	Output     int64     `json:"output"`   // with the model's reasoning
+	Unknown    int64     `json:"unknown"`  // charged for a model call without a usage from its provider
+	Cost       int64     `json:"cost"`     // in millionths of the firm's currency: the sum of the charges' costs
+	Unpriced   int64     `json:"unpriced"` // the tokens that have no cost, for want of a price or a usage
 }
 
 type Spender struct {

@@ -18,9 +18,14 @@ OPERATIONS: dict[str, Callable[[Client], object]] = {
     "reject": lambda c: c.reject(DOC, SCENE["listed"]),
     "comment": lambda c: c.comment(DOC, base=BASE, from_=0, to=3, text="Why?"),
     "resolve": lambda c: c.resolve(DOC, "root:1"),
+    "setSeen": lambda c: c.set_seen(DOC, version=BASE),
     "reserve": lambda c: c.reserve(DOC, tokens=7, ttl_ms=600_000),
     "release": lambda c: c.release(DOC, SCENE["reservation"]),
     "setMatter": lambda c: c.set_matter(DOC, {"title": "Lease"}),
+    "setCap": lambda c: c.set_cap(f"matter:{DOC}", 500),
+    "setPrices": lambda c: c.set_prices(
+        DOC, [{"from": "2027-01-01T00:00:00Z", "input": 0, "cache_read": 0, "cache_write": 0, "output": 15_000_000}]
+    ),
     "refile": lambda c: c.refile(DOC, DOC),
     "read": lambda c: c.read(DOC),
     "outline": lambda c: c.outline(DOC),

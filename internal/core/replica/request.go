@@ -29,9 +29,12 @@ type (
 	Search      = service.Search
 	Changes     = service.Changes
 	Announce    = service.Announce
+	Glance      = service.Glance
 	Seen        = service.Seen
 	Ledger      = service.Ledger
 	Totals      = service.Totals
+	Closed      = service.Closed
+	CapUse      = service.CapUse
 	Holds       = service.Holds
 	PoolRequest = service.PoolRequest
 	Erase       = service.Erase

@@ -1,9 +1,10 @@
 import type { Ack, Edit, Listed, Node, RangeEvent, Reading, Replacement, Share, Spread, Wall, WatchEvent } from "../api/protocol";
-import type { Filing, Matter, MatterSettings, Waiting } from "../api/protocol";
+import type { Cap, Filing, Matter, MatterSettings, ModelPrices, Price, SpendRow, Waiting } from "../api/protocol";
 import { GivenUp, isFinal, neverSet, Problem, routeOf, Uncertain, typistMark } from "../api/protocol";
 import type { Slice } from "../api/structure";
 import { Batcher } from "./batcher";
 import { EventParser } from "./events";
+import type { Hits, NeedsOptions, NeedsPage, SearchOptions } from "./search";
 import { type DocEvent, type EventOptions, type EventPage, eventQuery, type Followed } from "./follow";
 import { type Call, Link, own, OwnError, type Query } from "./link";
 import { Lookout, overdueInWatchMs, Overtaken } from "./lookout";
@@ -63,6 +64,8 @@ const shedMs = 250;
 const homeEveryMs = 30_000;
 
 const mattersPath = "/v1/matters";
+const capsPath = "/v1/pool/caps";
+const pricesPath = "/v1/pool/prices";
 const wallsPath = "/v1/admin/walls";
 /** An ETag that matches none. */
 const noVersion = '"none"';
@@ -249,6 +252,43 @@ export class Client {
   /** Moves a document into a matter, and ends its shares. It is for an administrator. */
   refile(doc: string, matter: string, ifMatch?: string): Promise<Waiting> {
     return this.changeSetting(`${docPath(doc)}/matter`, { method: "PUT", body: { matter } }, ifMatch);
+  }
+
+  /** The caps that are set: all, or those whose IDs begin with `prefix`. */
+  caps(prefix?: string): AsyncGenerator<Cap> {
+    return this.items(capsPath, "caps", { prefix });
+  }
+
+  cap(id: string): Promise<Cap & { etag: string }> {
+    return this.readSetting(`${capsPath}/${idInPath(id)}`);
+  }
+
+  /** Caps a day's tokens for `agent:NAME`, `agent:*` or `matter:ID`. 0 pauses, and null removes the cap. It is for an administrator. */
+  setCap(id: string, limit: number | null, ifMatch?: string): Promise<Waiting> {
+    return this.changeSetting(`${capsPath}/${idInPath(id)}`, { method: "PUT", body: { limit } }, ifMatch);
+  }
+
+  prices(model: string): Promise<ModelPrices & { etag: string }> {
+    return this.readSetting(`${pricesPath}/${idInPath(model)}`);
+  }
+
+  /** Replaces a model's prices, for the calls that begin from now on. It is for an administrator. */
+  setPrices(model: string, prices: Price[], ifMatch?: string): Promise<Waiting> {
+    return this.changeSetting(`${pricesPath}/${idInPath(model)}`, { method: "PUT", body: { prices } }, ifMatch);
+  }
+
+  /** Adds up a month such as 2027-01, by matter unless `query` says otherwise. Once it is `final`, its rows never change. */
+  async bill(month: string, query: { by?: string; matter?: string } = {}): Promise<{ rows: SpendRow[]; final: boolean; stale: boolean }> {
+    const bill = { rows: [] as SpendRow[], final: true, stale: false };
+    let after: string | undefined;
+    do {
+      const page: typeof bill & { next?: string } = await this.call("/v1/pool/spend", {
+        query: { by: "matter", ...query, month, after, limit: 1000 },
+      });
+      Object.assign(bill, { rows: bill.rows.concat(page.rows), final: bill.final && page.final, stale: bill.stale || page.stale });
+      after = page.next;
+    } while (after);
+    return bill;
   }
 
   share(doc: string, share: Share): Promise<void> {
@@ -464,6 +504,26 @@ export class Client {
       }
       throw new Error("the node ended the stream");
     }, signal);
+  }
+
+  /** One page of the documents whose agreed text has all the words. Quotation marks ask for a phrase. */
+  searchDocuments(words: string, options: SearchOptions = {}, signal?: AbortSignal): Promise<Hits> {
+    return this.call("/v1/search", { query: { ...options, q: words, fresh: this.written.size > 0 || undefined } }, signal);
+  }
+
+  /** One page of the documents in which a thread awaits the caller, or something is to be decided in a matter that they edit. */
+  needsMe(options: NeedsOptions = {}, signal?: AbortSignal): Promise<NeedsPage> {
+    return this.call("/v1/docs", { query: { ...options, needs: "me", fresh: this.written.size > 0 || undefined } }, signal);
+  }
+
+  /** The caller's place in a document, if they have one. `author` says who that is, without security. */
+  async seen(doc: string, author?: string): Promise<string | undefined> {
+    return (await this.call<{ version?: string }>(`${docPath(doc)}/seen`, { query: { author } })).version;
+  }
+
+  /** Moves that place on, to include a version. */
+  async markSeen(doc: string, version: string, author?: string): Promise<void> {
+    await this.call(`${docPath(doc)}/seen`, { method: "PUT", query: { author }, body: { version } });
   }
 
   /** One page of what has changed in any document since a cursor. */

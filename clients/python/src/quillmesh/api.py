@@ -44,6 +44,7 @@ AwaitedNode = TypedDict("AwaitedNode", {
 })
 
 BatchAnswer_Results = TypedDict("BatchAnswer_Results", {
+    "cap": NotRequired[str],
     "code": NotRequired[str],
     "current": NotRequired[Wording],
     "day": NotRequired[str],
@@ -123,6 +124,33 @@ BudgetAnswer = TypedDict("BudgetAnswer", {
 BudgetLimits = TypedDict("BudgetLimits", {
     "agent_limit": NotRequired[int],
     "limit": NotRequired[int],
+})
+
+CapAnswer = TypedDict("CapAnswer", {
+    "conflict": NotRequired[bool],
+    "day": NotRequired[str],
+    "id": str,
+    "limit": int,
+    "stale": bool,
+    "used": int,
+})
+
+CapRequest = TypedDict("CapRequest", {
+    "limit": int,
+})
+
+ListedCap = TypedDict("ListedCap", {
+    "conflict": NotRequired[bool],
+    "day": NotRequired[str],
+    "id": str,
+    "limit": int,
+    "used": int,
+})
+
+CapsAnswer = TypedDict("CapsAnswer", {
+    "caps": list[ListedCap],
+    "next": NotRequired[str],
+    "stale": bool,
 })
 
 Patch = TypedDict("Patch", {
@@ -255,6 +283,7 @@ ChargeAnswer = TypedDict("ChargeAnswer", {
     "cache_read": NotRequired[int],
     "cache_write": NotRequired[int],
     "call": NotRequired[str],
+    "cost": NotRequired[int],
     "doc": str,
     "for": NotRequired[str],
     "id": str,
@@ -572,10 +601,18 @@ DiskStatus = TypedDict("DiskStatus", {
     "warning": NotRequired[str],
 })
 
+Open = TypedDict("Open", {
+    "comments": int,
+    "conflicts": int,
+    "suggestions": int,
+    "to_check": int,
+})
+
 DocumentAnswer = TypedDict("DocumentAnswer", {
     "changed": NotRequired[str],
     "matter": NotRequired[str],
     "name": str,
+    "open": NotRequired[Open],
     "stale": bool,
     "title": NotRequired[str],
     "unseen": NotRequired[bool],
@@ -625,6 +662,24 @@ FilingAnswer = TypedDict("FilingAnswer", {
 
 FilingRequest = TypedDict("FilingRequest", {
     "matter": str,
+})
+
+Hit = TypedDict("Hit", {
+    "doc": str,
+    "excerpt": str,
+    "excerpt_from": int,
+    "from": int,
+    "label": NotRequired[str],
+    "matter": NotRequired[str],
+    "to": int,
+    "version": str,
+})
+
+FindAnswer = TypedDict("FindAnswer", {
+    "matches": list[Hit],
+    "next": NotRequired[str],
+    "partial": NotRequired[bool],
+    "stale": bool,
 })
 
 FinishSignInRequest = TypedDict("FinishSignInRequest", {
@@ -761,6 +816,7 @@ ListedDocument = TypedDict("ListedDocument", {
     "changed": NotRequired[str],
     "matter": NotRequired[str],
     "name": str,
+    "open": NotRequired[Open],
     "title": NotRequired[str],
     "unseen": NotRequired[bool],
 })
@@ -768,6 +824,7 @@ ListedDocument = TypedDict("ListedDocument", {
 ListAnswer = TypedDict("ListAnswer", {
     "docs": list[ListedDocument],
     "next": NotRequired[str],
+    "partial": NotRequired[bool],
     "stale": bool,
 })
 
@@ -875,6 +932,20 @@ MemoryStatus = TypedDict("MemoryStatus", {
     "least_budget_bytes": int,
     "shares": list[MemoryShare],
     "warning": NotRequired[str],
+})
+
+Price = TypedDict("Price", {
+    "cache_read": int,
+    "cache_write": int,
+    "from": str,
+    "input": int,
+    "output": int,
+})
+
+ModelPrices = TypedDict("ModelPrices", {
+    "conflict": NotRequired[bool],
+    "model": str,
+    "prices": list[Price],
 })
 
 NameRequest = TypedDict("NameRequest", {
@@ -1033,6 +1104,23 @@ PreviewAnswer = TypedDict("PreviewAnswer", {
     "withheld": PreviewAnswer_Withheld,
 })
 
+PriceListAnswer = TypedDict("PriceListAnswer", {
+    "models": list[ModelPrices],
+    "next": NotRequired[str],
+    "stale": bool,
+})
+
+PricesAnswer = TypedDict("PricesAnswer", {
+    "conflict": NotRequired[bool],
+    "model": str,
+    "prices": list[Price],
+    "stale": bool,
+})
+
+PricesRequest = TypedDict("PricesRequest", {
+    "prices": list[Price],
+})
+
 PrintedRun = TypedDict("PrintedRun", {
     "count": NotRequired[str],
     "crop": NotRequired[list[float]],
@@ -1071,6 +1159,7 @@ Printout = TypedDict("Printout", {
 })
 
 ProblemAnswer = TypedDict("ProblemAnswer", {
+    "cap": NotRequired[str],
     "code": str,
     "detail": str,
     "matches": NotRequired[list[Match]],
@@ -1322,7 +1411,8 @@ SpendRow = TypedDict("SpendRow", {
     "cache_read": int,
     "cache_write": int,
     "charges": int,
-    "day": str,
+    "cost": int,
+    "day": NotRequired[str],
     "declared": int,
     "doc": NotRequired[str],
     "for": NotRequired[str],
@@ -1333,10 +1423,12 @@ SpendRow = TypedDict("SpendRow", {
     "output": int,
     "tokens": int,
     "unknown": int,
+    "unpriced": int,
 })
 
 SpendAnswer = TypedDict("SpendAnswer", {
     "days": list[str],
+    "final": NotRequired[bool],
     "next": NotRequired[str],
     "rows": list[SpendRow],
     "stale": bool,
@@ -1543,13 +1635,14 @@ class Calls(ABC):
         q: str | None = None,
         order: str | None = None,
         matter: str | None = None,
+        needs: str | None = None,
         author: str | None = None,
         fresh: bool | None = None,
     ) -> ListAnswer:
         """List or search documents, in pages."""
         return cast(ListAnswer, self._call(
             "GET", "/v1/docs", {},
-            query={"after": after, "limit": limit, "q": q, "order": order, "matter": matter, "author": author, "fresh": fresh},
+            query={"after": after, "limit": limit, "q": q, "order": order, "matter": matter, "needs": needs, "author": author, "fresh": fresh},
             body={},
         ))
 
@@ -1986,5 +2079,86 @@ class Calls(ABC):
         return cast(PoolAnswer, self._call(
             "GET", "/v1/pool", {},
             query={"day": day},
+            body={},
+        ))
+
+    def list_caps(
+        self,
+        *,
+        after: str | None = None,
+        limit: int | None = None,
+        prefix: str | None = None,
+        fresh: bool | None = None,
+    ) -> CapsAnswer:
+        """List the caps of agents and matters, in pages."""
+        return cast(CapsAnswer, self._call(
+            "GET", "/v1/pool/caps", {},
+            query={"after": after, "limit": limit, "prefix": prefix, "fresh": fresh},
+            body={},
+        ))
+
+    def list_prices(
+        self,
+        *,
+        after: str | None = None,
+        limit: int | None = None,
+        fresh: bool | None = None,
+    ) -> PriceListAnswer:
+        """List the models that have prices, in pages."""
+        return cast(PriceListAnswer, self._call(
+            "GET", "/v1/pool/prices", {},
+            query={"after": after, "limit": limit, "fresh": fresh},
+            body={},
+        ))
+
+    def prices(
+        self,
+        model: str,
+        *,
+        fresh: bool | None = None,
+    ) -> PricesAnswer:
+        """Show a model's prices."""
+        return cast(PricesAnswer, self._call(
+            "GET", "/v1/pool/prices/{model}", {"model": model},
+            query={"fresh": fresh},
+            body={},
+        ))
+
+    def spend(
+        self,
+        *,
+        day: str | None = None,
+        after: str | None = None,
+        limit: int | None = None,
+        days: int | None = None,
+        month: str | None = None,
+        by: str | None = None,
+        agent: str | None = None,
+        model: str | None = None,
+        matter: str | None = None,
+        format: str | None = None,
+        end_mark: bool | None = None,
+        fresh: bool | None = None,
+    ) -> SpendAnswer:
+        """Add up the charges by day, document, agent and model."""
+        return cast(SpendAnswer, self._call(
+            "GET", "/v1/pool/spend", {},
+            query={"day": day, "after": after, "limit": limit, "days": days, "month": month, "by": by, "agent": agent, "model": model, "matter": matter, "format": format, "end_mark": end_mark, "fresh": fresh},
+            body={},
+        ))
+
+    def search_documents(
+        self,
+        *,
+        after: str | None = None,
+        limit: int | None = None,
+        q: str | None = None,
+        matter: str | None = None,
+        fresh: bool | None = None,
+    ) -> FindAnswer:
+        """Find the documents that have some words, with one place in each."""
+        return cast(FindAnswer, self._call(
+            "GET", "/v1/search", {},
+            query={"after": after, "limit": limit, "q": q, "matter": matter, "fresh": fresh},
             body={},
         ))
