@@ -83,3 +83,18 @@ func TestAHandoffBesideALostSiteOutlastsACrash(t *testing.T) {
 		s.editFor(s.upTo(3 * time.Second))
 	})
 }
+
+// A node whose disk hangs goes out of service amid its handoffs, and the partner then misses it.
+// A learner that stopped for that would be given its shard as a new incarnation, which must wait for the lost site.
+func TestAHandoffBesideALostSiteGoesOnWhenItsHostIsMissed(t *testing.T) {
+	eachSlowPartner(t, func(s *slowPartner) {
+		s.begin(2 * time.Second)
+		directory := s.slow.node.directory
+		s.after(s.upTo(4*time.Second), func() { directory.SetOutOfService(true) })
+		if s.editFor(9 * time.Second); !s.worksWithout(s.slow) {
+			s.failf("kept: the neighbours of %v do not serve all shards", s.slow)
+		}
+		s.expectEditsAt(s.partner, "after the handoff")
+		directory.SetOutOfService(false)
+	})
+}
