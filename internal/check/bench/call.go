@@ -104,8 +104,10 @@ func (r *run) call(doc *document, home *site, line string, body []byte, into any
 
 type refusal struct{ Code, Detail string }
 
-// call makes one attempt, on a connection that is kept for the next.
+// call makes one attempt, on a connection that is kept for the next. It waits for its turn, or a slow node would leave the edits no descriptors.
 func (l *sender) call(line string, body []byte, into any) (status int, why refusal, err error) {
+	l.calls <- struct{}{}
+	defer func() { <-l.calls }()
 	w := worker{sender: l, conn: l.takeSpare()}
 	status, answer, _, err := w.exchange(line, body, func() {})
 	switch {

@@ -139,6 +139,9 @@ func (r *run) shareConnections(watchers int) error {
 	return nil
 }
 
+// sharePerCall is how many connections edits may have, for each one of the other requests. Those come out of the tenth that is kept back.
+const sharePerCall = 12
+
 // allowConnections gives an eighth of its due to a site that gets only our retries.
 func (r *run) allowConnections(spare int) {
 	weight := func(s *site) float64 {
@@ -155,6 +158,9 @@ func (r *run) allowConnections(spare int) {
 	for _, s := range r.sites {
 		share := int(float64(spare) * weight(s) / total)
 		s.allowance.Store(int64(min(share, cmp.Or(r.Connections, share))))
+		for _, l := range s.senders {
+			l.calls = make(chan struct{}, max(1, share/sharePerCall/len(s.senders)))
+		}
 	}
 }
 
