@@ -139,3 +139,18 @@ func TestOnlyADonorOnTheSameTimelineIsBelievedThatADocumentIsErased(t *testing.T
 		}
 	}
 }
+
+// Such a site does not believe that the payload is erased, and will never be sent it. So it must not go on waiting with that entry.
+func TestAnEntryIsDroppedIfADonorOnAnotherTimelineHasErasedItsPayload(t *testing.T) {
+	for _, isErased := range []bool{true, false} {
+		r := must(Open(configOn(kvtest.NewDisk())))
+		r.logs.Receive(view.Ballot{Round: 1}, shardlog.Run{Site: 1, Entries: [][]byte{(&entry.Entry{Kind: entry.Note}).Encode()}})
+		answer := chunk.ID{Doc: "d", Ref: chunk.RefOf(chunk.History, []byte("a paste"))}.Proto(nil)
+		answer.Erased = isErased
+		(&control{origin{timeline: 1}, &pb.ChunkReply{Chunks: []*pb.Chunk{answer}}}).deliver(r, Address{Site: 1})
+		isDropped := r.logs.InboxMemory() == 0
+		if isDropped != isErased || r.logs.LaterViewOverflowed() != isErased || r.state.Docs.Erased("d") {
+			t.Errorf("erased there: %v. The entry is dropped: %v, and a snapshot is wanted: %v", isErased, isDropped, r.logs.LaterViewOverflowed())
+		}
+	}
+}
