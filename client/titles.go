@@ -10,19 +10,21 @@ import (
 
 // Summary is a document's line in the list.
 type Summary struct {
-	Name    string    `json:"name"`
-	Title   string    `json:"title,omitempty"`
-	Changed time.Time `json:"changed,omitzero"` // the latest time of any edit, suggestion, comment or title
-	Matter  string    `json:"matter,omitempty"`
-	Unseen  bool      `json:"unseen,omitempty"` // in a list: it has changed since the caller's place, see MarkSeen
-	ETag    ETag      `json:"-"`                // of the title, from Describe
+	Name    string     `json:"name"`
+	Title   string     `json:"title,omitempty"`
+	Changed time.Time  `json:"changed,omitzero"` // the latest time of any edit, suggestion, comment or title
+	Matter  string     `json:"matter,omitempty"`
+	Unseen  bool       `json:"unseen,omitempty"` // in a list: it has changed since the caller's place, see MarkSeen
+	Open    OpenCounts `json:"open,omitzero"`    // in a list
+	ETag    ETag       `json:"-"`                // of the title, from Describe
 }
 
 // DocPage is part of the list of documents, as one site knows it.
 type DocPage struct {
-	Docs  []Summary `json:"docs"`
-	Next  string    `json:"next,omitempty"` // the next page's after, or "" on the last. A page may be empty and still have one.
-	Stale bool      `json:"stale"`
+	Docs    []Summary `json:"docs"`
+	Next    string    `json:"next,omitempty"`    // the next page's after, or "" on the last. A page may be empty and still have one.
+	Partial bool      `json:"partial,omitempty"` // some documents are still to be counted, so Open may be out of date
+	Stale   bool      `json:"stale"`
 }
 
 // Find returns up to limit documents whose names sort beyond after, and whose name or title has all the words. It includes this client's own changes.
@@ -37,11 +39,16 @@ type DocQuery struct {
 	Order  string // "name", "title", or "changed" for the latest first
 	After  string // the Next of the page before
 	Limit  int
+	Fresh  bool // include all that has been acknowledged anywhere so far
 }
 
 // FindPage is Find, in any order and for one matter too.
 func (c *Client) FindPage(ctx context.Context, q DocQuery) (DocPage, error) {
-	return c.find(ctx, setIfAny(setIfAny(setIfAny(url.Values{}, "q", q.Words), "matter", q.Matter), "order", q.Order), q.After, q.Limit)
+	query := url.Values{}
+	if q.Fresh {
+		query = fresh()
+	}
+	return c.find(ctx, setIfAny(setIfAny(setIfAny(query, "q", q.Words), "matter", q.Matter), "order", q.Order), q.After, q.Limit)
 }
 
 // List gives the names of the documents, with all that have been created anywhere so far. It also returns the after of the next page, if any.

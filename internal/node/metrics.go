@@ -41,6 +41,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	c.collectShards(m)
 	c.collectWork(m)
 	c.collectBudget(m)
+	c.collectShipping(m)
 }
 
 func (c collector) collectBudget(m meter) {
@@ -131,4 +132,11 @@ func one(b bool) float64 {
 		return 1
 	}
 	return 0
+}
+
+// SpentToday is what this site's shards last reported. It asks none of them.
+func (n *Runtime) SpentToday() (day time.Time, tokens int64, known bool) {
+	today := n.clock.Today()
+	totals, known := n.board.Totals(today)
+	return today.Start(n.Period()), totals.Spent, known
 }

@@ -79,8 +79,11 @@ const laterField = "\xc2\x3e\x0d~laterformat~"
 
 // readStamp is how a process starts.
 func (p *process) readStamp() {
-	if p.w.setup.Follows {
+	if p.w.setup.Follows || p.w.setup.Returns {
 		p.shared.Format.TurnOn(wire.Events.Format())
+	}
+	if p.w.setup.Caps {
+		p.shared.Format.TurnOn(wire.Caps.Format())
 	}
 	if stamp, _ := p.disk.Get(stampKey); stamp != nil {
 		p.shared.Format.TurnOn(wire.Format(stamp[0]))

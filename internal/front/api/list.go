@@ -10,13 +10,15 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/doclist"
 	"quillmesh.dev/quillmesh/internal/ops/docs"
+	"quillmesh.dev/quillmesh/internal/ops/search"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
 type listAnswer struct {
-	Docs  []listed `json:"docs"`
-	Next  string   `json:"next,omitzero" jsonschema:"the after of the next page; absent on the last"`
-	Stale bool     `json:"stale"`
+	Docs    []listed `json:"docs"`
+	Next    string   `json:"next,omitzero" jsonschema:"the after of the next page; absent on the last"`
+	Partial bool     `json:"partial,omitzero" jsonschema:"some documents are still to be counted, so open and needs may be out of date: ask again shortly"`
+	Stale   bool     `json:"stale"`
 }
 
 const (
@@ -29,21 +31,25 @@ var errListsQueued = problem.New(problem.Overloaded, "you have too many lists of
 
 var documentsParameters = append(slices.Clone(listParameters), parameter{"q", "string", "words that must all be in the name or the title, in any case"},
 	parameter{"order", "string", "name, which is the default; title; or changed, for the latest first"},
-	parameter{"matter", "string", "only this matter's documents"}, meParameter, freshParameter)
+	parameter{"matter", "string", "only this matter's documents"}, needsParameter, meParameter, freshParameter)
 
 var listOrders = map[string]doclist.Order{"": doclist.ByName, "name": doclist.ByName, "changed": doclist.ByChange, "title": doclist.ByTitle}
 
 // listing is a request for a page. Its Names are filled in from the caller's rights.
 type listing struct {
 	doclist.Query
-	matter string
+	matter  string
+	needsMe bool
 }
 
 func (q *query) listing() listing {
 	order, known := listOrders[q.Get("order")]
-	l := listing{doclist.Query{Words: strings.Fields(doclist.Fold(q.Get("q"))), Order: order, Limit: q.pageSize()}, q.matter()}
+	l := listing{doclist.Query{Words: strings.Fields(doclist.Fold(q.Get("q"))), Order: order, Limit: q.pageSize()}, q.matter(), q.isMe("needs")}
 	if !known {
 		q.refuse("order must be name, title or changed")
+	}
+	if l.needsMe && order != doclist.ByName {
+		q.refuse("needs=me lists only by name: leave out order")
 	}
 	if len(l.Words) > 20 || !utf8.ValidString(q.Get("q")) {
 		q.refuse("q may have up to 20 words, in UTF-8")
@@ -83,18 +89,16 @@ func placeAfter(order doclist.Order, cursor string) (last doclist.Entry, ok bool
 func (s *server) list(c *call) error {
 	q := c.query()
 	l := q.listing()
-	q.refuseUnbuilt("needs", "follow /v1/events with to=me and team=me, or go by unseen in this list")
 	if q.err != nil {
 		return q.err
 	}
-	summaries, next, err := s.summariesInSlot(c, l)
+	summaries, answer, err := s.summariesInSlot(c, l)
 	if err == nil {
 		err = c.chargeAnswer(len(summaries) * summaryBytes)
 	}
 	if err != nil {
 		return err
 	}
-	answer := listAnswer{Next: next}
 	for _, summary := range summaries {
 		if doc := s.listedOf(summary); doc.matches(l.Words) && c.who.sees(doc.Name) { // A title or a wall may have come meanwhile.
 			answer.Docs = append(answer.Docs, doc)
@@ -103,26 +107,36 @@ func (s *server) list(c *call) error {
 	if len(answer.Docs) > l.Limit { // as only without the index
 		answer.Docs, answer.Next = answer.Docs[:l.Limit], answer.Docs[l.Limit-1].Name
 	}
+	if err := c.addOpen(&answer); err != nil {
+		return err
+	}
 	answer.Stale = c.stale()
 	return c.reply(answer)
 }
 
-// summariesInSlot makes one list at a time for each name, since every shard works on it, ahead of the edits that come meanwhile.
-func (s *server) summariesInSlot(c *call, l listing) (summaries []docs.Summary, next string, err error) {
+// summariesInSlot makes one list at a time for each name, since every shard works on it, ahead of the edits that come meanwhile. Its answer has no rows yet.
+func (s *server) summariesInSlot(c *call, l listing) (summaries []docs.Summary, answer listAnswer, err error) {
 	me, err := c.me()
 	if err != nil {
-		return nil, "", err
+		return nil, answer, err
 	}
 	ctx, cancel := c.req.Deadline()
 	defer cancel()
 	freeSlot, err := s.docLists.Take(ctx, c.who.name())
 	if err != nil {
-		return nil, "", errListsQueued
+		return nil, answer, errListsQueued
 	}
 	defer freeSlot()
-	names, next, err := s.pageOfNames(c, l)
+	var names []string
+	if l.needsMe {
+		var found search.Names
+		found, err = c.namesThatNeedMe(l.matter, l.After.Name, l.Limit)
+		names, answer = found.Docs, listAnswer{Next: found.Next, Partial: found.Partial}
+	} else {
+		names, answer.Next, err = s.pageOfNames(c, l)
+	}
 	if err != nil {
-		return nil, "", err
+		return nil, answer, err
 	}
 	summaries, err = docs.SummariesForOp.Do(&c.req, docs.SummaryQuery{Docs: names, Reader: me})
 	places := make(map[string]int, len(names))
@@ -130,7 +144,7 @@ func (s *server) summariesInSlot(c *call, l listing) (summaries []docs.Summary, 
 		places[name] = i
 	}
 	slices.SortFunc(summaries, func(a, b docs.Summary) int { return places[a.Name] - places[b.Name] })
-	return summaries, next, err
+	return summaries, answer, err
 }
 
 func (s *server) isListed(c *call, l listing, doc string) bool {

@@ -33,6 +33,7 @@ func (s server) addTools() {
 	add(s, tool("list_documents", "List the documents, with their titles. The other tools take a document's name.", reads), list)
 	add(s, tool("events", "List which documents have changed since your last call, and how; or the comments that mention you. "+
 		"An event has no words: use review or history for those. After the kind reset, list the documents again.", reads), events)
+	add(s, tool("search_documents", "Find the documents whose text has some words, with one place in each.", reads), searchDocuments)
 	add(s, tool("outline", "List a document's headings and numbered clauses, with the range of each. Start with depth 1, then narrow with from and to.", reads), outline)
 	add(s, tool("search", "Find literal words in a document. Gives each place with its surroundings and its heading.", reads), search)
 	add(s, tool("clause", "Read a clause, or a range, with its numbers, notes, comments and pending changes. Quote only from its paragraphs' text.", reads), readClause)
@@ -65,12 +66,20 @@ func (s server) addTools() {
 }
 
 type listInput struct {
-	Q     string `json:"q,omitempty" jsonschema:"words that must all be in the name or the title"`
-	After string `json:"after,omitempty" jsonschema:"the next of the page before"`
+	Q       string `json:"q,omitempty" jsonschema:"words that must all be in the name or the title"`
+	After   string `json:"after,omitempty" jsonschema:"the next of the page before"`
+	NeedsMe bool   `json:"needs_me,omitempty" jsonschema:"only those that await your answer"`
 }
 
 func list(ctx context.Context, c *client.Client, in listInput) (client.DocPage, error) {
-	return c.Find(ctx, in.Q, in.After, 0)
+	if !in.NeedsMe {
+		return c.Find(ctx, in.Q, in.After, 0)
+	}
+	author, err := authorOf(ctx, c)
+	if err != nil {
+		return client.DocPage{}, err
+	}
+	return c.NeedsMe(ctx, client.NeedsQuery{Words: in.Q, Author: author, After: in.After})
 }
 
 // place is a document, or a range of it.

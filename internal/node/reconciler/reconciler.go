@@ -118,6 +118,7 @@ func (r *Reconciler[R]) Step() (load float64) {
 	r.planner.survey(now, alive, r.willing(alive, now), kept, now < mesh.Instant(r.forcedUntil.Load()))
 	r.surveyOldCopies(kept, now)
 	r.planner.surveyOwn(r.joinedAndRefused())
+	r.planner.inputs.Inheritable = r.inheritable()
 	r.reportFounding()
 	used := r.planner.learning() | r.directory.Layout().Mine
 	amended := r.directory.Amend(func(t *placement.Table) {
@@ -126,9 +127,9 @@ func (r *Reconciler[R]) Step() (load float64) {
 		r.planner.claim(t)
 		load = r.measureLoads(t, now)
 	})
-	r.plan.Store(new(r.planner.inputs.Plan))
 
 	layout := r.directory.Layout()
+	r.plan.Store(r.planner.imminent(layout))
 	r.markOutdated((layout.Mine|r.planner.learning())&^used, layout, now)
 	var opened placement.Set
 	for shard := range placement.All.Each() {
@@ -184,7 +185,7 @@ func (r *Reconciler[R]) Keep(shard mesh.Shard) (release func()) {
 // IsKept reports whether somebody is.
 func (r *Reconciler[R]) IsKept(shard mesh.Shard) bool { return r.readers[shard].Load() > 0 }
 
-// Planned names the node of this site that ought to host a shard.
+// Planned names the node of this site that is soon to host a shard.
 func (r *Reconciler[R]) Planned(shard mesh.Shard) string { return r.plan.Load()[shard] }
 
 // Ready reports whether there has been a moment at which every shard had a host at this site, and those here could answer.
@@ -256,6 +257,16 @@ func (r *Reconciler[R]) joinedAndRefused() (joined, refused placement.Set) {
 		}
 	}
 	return joined, refused
+}
+
+// inheritable is the replicas that have put off their pledges, as the mover last asked.
+func (r *Reconciler[R]) inheritable() (shards placement.Set) {
+	for shard := range r.planner.mover.Rescuing.Each() {
+		if condition := r.currentCondition(shard); condition != nil && condition.StaysInheritable {
+			shards = shards.With(shard)
+		}
+	}
+	return shards
 }
 
 // reportFounding looks for a replica that was let found its shard, and has opened it.
