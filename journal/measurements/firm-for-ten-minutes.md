@@ -27,3 +27,8 @@ These are sums of the progress lines, which a stalled load machine leaves out. O
 
 Four load machines passed every check. The other five were still reading the ledger of some 20 million charges after six minutes, and we gave the machines back. We lost the nodes' last logs, which were over the size that could be fetched.
 The waits during the two faults could not be told from the rest.
+
+## The second run
+
+**The question.** Moves for load now come in rounds that grow rarer, and a busy text stays whole. Both were shown only in the simulator and on a few cores. Does the same load now last, on the same twelve machines, and what do the two faults cost once the rest is steady?
+The load runs in six windows of two minutes, and the faults come in the sixth.
