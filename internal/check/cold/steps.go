@@ -196,9 +196,9 @@ func (r *run) comeBack(ctx context.Context) error {
 	away, donors := r.Nodes[2], r.Nodes[:2]
 	away.Kill()
 	began, before := time.Now(), costOf(donors[0])
-	nameOf := func(i int) string { return fmt.Sprint("zz-", began.Unix(), ".missed-", i) }
+	matter := fmt.Sprint("zz-", began.Unix())
 	err := inParallel(ctx, r.Missed, 1000, func(ctx context.Context, i int) error {
-		_, err := r.admin.Create(ctx, nameOf(i))
+		_, err := r.admin.Create(ctx, fmt.Sprint(matter, ".missed-", i))
 		return err
 	})
 	if err != nil {
@@ -223,7 +223,7 @@ func (r *run) comeBack(ctx context.Context) error {
 		return err
 	}
 	listed := 0
-	for q := (client.DocQuery{Matter: strings.Split(nameOf(0), ".")[0], Limit: 1000}); err == nil && (listed == 0 || q.After != "") && r.Missed > 0; {
+	for q := (client.DocQuery{Matter: matter, Limit: 1000}); err == nil && (listed == 0 || q.After != "") && r.Missed > 0; {
 		var page client.DocPage
 		page, err = c.FindPage(ctx, q)
 		if listed, q.After = listed+len(page.Docs), page.Next; listed == 0 {
