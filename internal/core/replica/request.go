@@ -29,6 +29,7 @@ type (
 	Search      = service.Search
 	Changes     = service.Changes
 	Announce    = service.Announce
+	Glance      = service.Glance
 	Seen        = service.Seen
 	Ledger      = service.Ledger
 	Totals      = service.Totals

@@ -601,10 +601,18 @@ DiskStatus = TypedDict("DiskStatus", {
     "warning": NotRequired[str],
 })
 
+Open = TypedDict("Open", {
+    "comments": int,
+    "conflicts": int,
+    "suggestions": int,
+    "to_check": int,
+})
+
 DocumentAnswer = TypedDict("DocumentAnswer", {
     "changed": NotRequired[str],
     "matter": NotRequired[str],
     "name": str,
+    "open": NotRequired[Open],
     "stale": bool,
     "title": NotRequired[str],
     "unseen": NotRequired[bool],
@@ -654,6 +662,24 @@ FilingAnswer = TypedDict("FilingAnswer", {
 
 FilingRequest = TypedDict("FilingRequest", {
     "matter": str,
+})
+
+Hit = TypedDict("Hit", {
+    "doc": str,
+    "excerpt": str,
+    "excerpt_from": int,
+    "from": int,
+    "label": NotRequired[str],
+    "matter": NotRequired[str],
+    "to": int,
+    "version": str,
+})
+
+FindAnswer = TypedDict("FindAnswer", {
+    "matches": list[Hit],
+    "next": NotRequired[str],
+    "partial": NotRequired[bool],
+    "stale": bool,
 })
 
 FinishSignInRequest = TypedDict("FinishSignInRequest", {
@@ -790,6 +816,7 @@ ListedDocument = TypedDict("ListedDocument", {
     "changed": NotRequired[str],
     "matter": NotRequired[str],
     "name": str,
+    "open": NotRequired[Open],
     "title": NotRequired[str],
     "unseen": NotRequired[bool],
 })
@@ -797,6 +824,7 @@ ListedDocument = TypedDict("ListedDocument", {
 ListAnswer = TypedDict("ListAnswer", {
     "docs": list[ListedDocument],
     "next": NotRequired[str],
+    "partial": NotRequired[bool],
     "stale": bool,
 })
 
@@ -1607,13 +1635,14 @@ class Calls(ABC):
         q: str | None = None,
         order: str | None = None,
         matter: str | None = None,
+        needs: str | None = None,
         author: str | None = None,
         fresh: bool | None = None,
     ) -> ListAnswer:
         """List or search documents, in pages."""
         return cast(ListAnswer, self._call(
             "GET", "/v1/docs", {},
-            query={"after": after, "limit": limit, "q": q, "order": order, "matter": matter, "author": author, "fresh": fresh},
+            query={"after": after, "limit": limit, "q": q, "order": order, "matter": matter, "needs": needs, "author": author, "fresh": fresh},
             body={},
         ))
 
@@ -2115,5 +2144,21 @@ class Calls(ABC):
         return cast(SpendAnswer, self._call(
             "GET", "/v1/pool/spend", {},
             query={"day": day, "after": after, "limit": limit, "days": days, "month": month, "by": by, "agent": agent, "model": model, "matter": matter, "format": format, "end_mark": end_mark, "fresh": fresh},
+            body={},
+        ))
+
+    def search_documents(
+        self,
+        *,
+        after: str | None = None,
+        limit: int | None = None,
+        q: str | None = None,
+        matter: str | None = None,
+        fresh: bool | None = None,
+    ) -> FindAnswer:
+        """Find the documents that have some words, with one place in each."""
+        return cast(FindAnswer, self._call(
+            "GET", "/v1/search", {},
+            query={"after": after, "limit": limit, "q": q, "matter": matter, "fresh": fresh},
             body={},
         ))
