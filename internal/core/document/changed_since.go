@@ -11,6 +11,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/change"
 	"quillmesh.dev/quillmesh/internal/core/pb"
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 // A snapshot has the records that have changed since its receiver's checkpoint. If many are of documents that the receiver has never had,
@@ -19,9 +20,9 @@ import (
 // The law: a record is left out only if none of the entries that make its document is among those that the receiver has reached.
 
 // NoteBirth is for an entry that would have made the document, had it come first. An earlier build may have made it, or dropped that fact.
-// A later entry must then not pass for the first.
+// A later entry must then not pass for the first. Such a build also copies a record's births and adds none, so they begin only once it cannot run.
 func (s *Set) NoteBirth(d *Document, site mesh.Site, isNew bool, at Position) {
-	if d.born[site] == 0 && (isNew || d.born != mesh.Vector{}) {
+	if d.born[site] == 0 && (isNew && s.format.On().Has(wire.Events) || d.born != mesh.Vector{}) {
 		d.born[site] = at.Applied()[site]
 	}
 }

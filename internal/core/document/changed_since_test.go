@@ -9,12 +9,14 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/change"
 	"quillmesh.dev/quillmesh/internal/core/pb"
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 // A stale disk's own documents, its snapshot's and those that it lists are all there are, and only its own can be out of date.
 func TestASnapshotLeavesOutOnlyWhatItsReceiverHasNeverHadAndThenLists(t *testing.T) {
 	for seed := range uint64(40) {
 		r, random := newRig(t, 1<<30), rand.New(rand.NewPCG(seed, 0))
+		r.format.TurnOn(wire.Events.Format())
 		var since mesh.Vector
 		had, changed := map[string]bool{}, map[string]bool{}
 		for step := range 120 {
@@ -56,5 +58,18 @@ func TestASnapshotLeavesOutOnlyWhatItsReceiverHasNeverHadAndThenLists(t *testing
 				}
 			}
 		}
+	}
+}
+
+// Two sites make one document. An earlier build adopts the record between their entries, and applies the second without saving that again.
+func TestNoDocumentIsLeftOutWhoseSecondMakingAnEarlierBuildMayHaveApplied(t *testing.T) {
+	r := newRig(t, 1<<30)
+	r.applied[0]++
+	r.NoteBirth(r.Create("twice", r), 0, true, r)
+	r.save()
+	second := mesh.Vector{0, 1, 0}
+	docs, leftOut, err := r.tables.ChangedSince(Missed{Since: second, Reached: second, ManyNew: 1})
+	if len(docs) != 1 || leftOut != 0 || err != nil {
+		t.Errorf("a site that has its own record is sent %d, and %d are left out: %v", len(docs), leftOut, err)
 	}
 }
