@@ -25,8 +25,8 @@ type step struct {
 }
 
 var steps = []step{
-	{"index", (*run).awaitIndex}, {"start", (*run).start}, {"idle", (*run).idle}, {"open", (*run).open}, {"lists", (*run).lists},
-	{"erase", (*run).erase}, {"return", (*run).comeBack},
+	{"index", (*run).awaitIndex}, {"words", (*run).awaitWords}, {"start", (*run).start}, {"idle", (*run).idle}, {"open", (*run).open},
+	{"lists", (*run).lists}, {"erase", (*run).erase}, {"return", (*run).comeBack},
 }
 
 // Steps names those that a run can take, in their order.
@@ -113,11 +113,29 @@ func (r *run) awaitQuiet(ctx context.Context) error {
 // awaitIndex is for a new folder, whose nodes build the list's index as after an upgrade.
 func (r *run) awaitIndex(ctx context.Context) error {
 	began := time.Now()
-	err := r.awaitQuiet(ctx)
+	return errors.Join(r.awaitQuiet(ctx), r.printWork("quiet after", began))
+}
+
+// awaitWords waits for the index of the texts' words. That is written in bursts, so a quiet node may still be making it.
+func (r *run) awaitWords(ctx context.Context) error {
+	began := time.Now()
+	for _, n := range r.Nodes {
+		c, err := r.clientAt(n, r.Credential("admin", auth.Administrator))
+		for hits := (client.Hits{Partial: true}); err == nil && hits.Partial; time.Sleep(time.Second) {
+			hits, err = c.SearchDocuments(ctx, client.SearchQuery{Words: "unheard"})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return errors.Join(r.awaitQuiet(ctx), r.printWork("words are indexed after", began))
+}
+
+func (r *run) printWork(what string, began time.Time) error {
 	c := costOf(r.Nodes[0])
-	disk, lastErr := r.Nodes[0].DiskBytes()
-	r.print("quiet after", "%.0f s, %.0f s of CPU; peak %d MB; disk %d MB", time.Since(began).Seconds(), c.CPU.Seconds(), c.Peak/1e6, disk/1e6)
-	return errors.Join(err, lastErr)
+	disk, err := r.Nodes[0].DiskBytes()
+	r.print(what, "%.0f s, %.0f s of CPU; peak %d MB; disk %d MB", time.Since(began).Seconds(), c.CPU.Seconds(), c.Peak/1e6, disk/1e6)
+	return err
 }
 
 // startOne returns how long a stopped node takes to acknowledge a new document.
