@@ -208,12 +208,10 @@ func (f *folderImport) importFile(ctx context.Context, path string) error {
 		}
 	}
 	if err == nil {
-		asked := time.Now()
-		err = node.IfMatch(client.NeverSet).SetTitle(ctx, doc, titleOfImport(path))
-		node.pace.note(time.Since(asked))
+		err = node.titleUnlessTitled(ctx, doc, titleOfImport(path))
 	}
 	switch refusal, refused := errors.AsType[*client.Error](err); {
-	case err == nil || client.Code(err) == client.Changed: // Somebody has given it a title, or taken that away.
+	case err == nil || client.Code(err) == client.Changed: // Somebody has just given it a title.
 		count.Add(1)
 	case interrupted() != nil, refused && (refusal.Status == http.StatusUnauthorized || refusal.Status == http.StatusForbidden):
 		return err

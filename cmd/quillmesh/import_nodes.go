@@ -50,6 +50,18 @@ func (n *importNodes) awaitRoom(ctx context.Context, bytes int64) (leave func(),
 	return func() { n.room.Release(places) }, n.room.Acquire(ctx, places)
 }
 
+// titleUnlessTitled leaves alone one that somebody has given since the run began.
+func (n *importNode) titleUnlessTitled(ctx context.Context, doc, title string) error {
+	found, err := n.Describe(ctx, doc)
+	if err != nil || found.Title != "" {
+		return err
+	}
+	asked := time.Now()
+	err = n.IfMatch(found.ETag).SetTitle(ctx, doc, title)
+	n.pace.note(time.Since(asked))
+	return err
+}
+
 // A pace makes an import give way. Each file's title goes where an edit does: through its shard's
 // queue, and to another site. So whatever it takes beyond its quickest, people's edits are waiting too.
 type pace struct {
