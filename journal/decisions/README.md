@@ -170,6 +170,7 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 - [A load that can be believed](bench-load.md): open loop, with a record of every edit.
 - [Work that grew with the documents](grows-with-changes.md): checkpoints, erasures and the sweep now grow with the changes.
 - [Placing shards by their work](placing-by-work.md): why the first node filled first, a band of a tenth, and a handicap for slow machines.
+- [A busy or slow cluster comes to rest](settling.md): moves in rounds that grow rarer, and limits that stretch while all are slow.
 - [One writer for the watchers](one-writer.md): the feed writes for those who keep up, below TLS and without waiting; a pause of 4 ms.
 - [A busy node's feeds go in rounds](rounds.md): one goroutine for 256 small feeds, where each woke three times for an event.
 - [Overload with retries](overload-with-retries.md): refusals took the cores, and a flood passed for a stall.

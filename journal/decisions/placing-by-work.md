@@ -1,6 +1,6 @@
 # Placing shards by their work
 
-Status: in the product, from format 13 on.
+Status: in the product, from format 13 on. Its moves fed on themselves, and now [come in rounds](settling.md).
 
 ## The problem
 

@@ -52,4 +52,4 @@ We chose the bounded wait. A site that flaps, is mostly paused or is in a crash 
 With C lost and B's only disk slow, every edit needs that disk, and no design can spare it.
 
 With two nodes a site, and C lost a second after one of B's disks slows, the sound neighbour gets the shards only [once C is retired](beside-a-retired-site.md). That takes a view change and two pledges on the slow disk.
-In one run it came after about 48 s, and until then some documents waited for over 20 s. Before, it never came. The aim of 2 s is missed by far there. A handoff that needs only one other site would meet it.
+In one run it came after about 48 s, and until then some documents waited for over 20 s. Before, it never came. The aim of 2 s is missed by far there. A handoff that needs only one other site [has since cut that to seconds](settling.md#beside-it).

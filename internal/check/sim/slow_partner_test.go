@@ -40,6 +40,17 @@ func (s *slowPartner) end() {
 	s.startTheStopped()
 }
 
+func (s *slowPartner) crashAmidHandoffs() {
+	s.editFor(3*time.Second + s.upTo(3*time.Second))
+	victim := pick(s.World, slices.Concat(s.at(s.slow.site), s.at(s.partner), []*machine{s.slow})...)
+	s.tracef("%v crashes", victim)
+	s.stop(victim)
+	if s.chance(0.5) {
+		s.loseDisks(s.at(s.lost)...)
+	}
+	s.editFor(s.upTo(3 * time.Second))
+}
+
 func eachSlowPartner(t *testing.T, play func(*slowPartner)) {
 	t.Parallel()
 	eachSeed(t, (*groupSeeds+3)/4, func(seed uint64, trace io.Writer) error {
@@ -73,14 +84,7 @@ func TestAHandoffBesideALostSiteMayRaceItsRetirement(t *testing.T) {
 func TestAHandoffBesideALostSiteOutlastsACrash(t *testing.T) {
 	eachSlowPartner(t, func(s *slowPartner) {
 		s.begin(2 * time.Second)
-		s.editFor(3*time.Second + s.upTo(3*time.Second))
-		victim := pick(s.World, slices.Concat(s.at(s.slow.site), s.at(s.partner), []*machine{s.slow})...)
-		s.tracef("%v crashes", victim)
-		s.stop(victim)
-		if s.chance(0.5) {
-			s.loseDisks(s.at(s.lost)...)
-		}
-		s.editFor(s.upTo(3 * time.Second))
+		s.crashAmidHandoffs()
 	})
 }
 
@@ -95,6 +99,16 @@ func TestAHandoffBesideALostSiteGoesOnWhenItsHostIsMissed(t *testing.T) {
 			s.failf("kept: the neighbours of %v do not serve all shards", s.slow)
 		}
 		s.expectEditsAt(s.partner, "after the handoff")
+		directory.SetOutOfService(false)
+	})
+}
+
+func TestAHandoffFromAMissedHostOutlastsACrash(t *testing.T) {
+	eachSlowPartner(t, func(s *slowPartner) {
+		s.begin(2 * time.Second)
+		directory := s.slow.node.directory
+		s.after(s.upTo(3*time.Second), func() { directory.SetOutOfService(true) })
+		s.crashAmidHandoffs()
 		directory.SetOutOfService(false)
 	})
 }
