@@ -16,6 +16,7 @@ Three remedies each made more of the trouble that they were for.
 | --- | --- |
 | Moves for load come in rounds. The pause after one is 30 s, and doubles up to 16 minutes. A late node takes no shard unless the host has half as much work again, and no shard comes back within 10 minutes. A node that has started, drained or been taken for dead waits for no pause. | `placement.Intake` |
 | Each time that a node falters with shards, its wait for more doubles, up to 8 minutes. A restart forgets that. | `placement.Relapses` |
+| A late node takes over from a neighbour that falters only once their site has been retired for it. | `reconciler.planner` |
 | Nobody is blamed for being about as slow as the best site that the judge hears. Limits stretch, up to 16 times, until that one keeps them. | `health.Pace` |
 
 No lease or fence rests on these limits: a wrong grade costs time only. An operator's override still lapses by the plain ones.
@@ -32,11 +33,12 @@ Six nodes were each stopped for up to 0.9 s, and then run for up to 0.8 s, for 7
 
 - **A pace was forgotten at the first lull.** Slow nodes have lulls by chance, and the limits snapped back in each. It now takes up to 10 s of steady answers.
 - **Gaps counted, whoever caused them.** A site whose own links came and went saw both others as slow, and then took up to 19 s to notice a death. A replica that keeps its own time and hears nobody now counts no gap.
+- **A late node never took over from one that faltered.** Where all were late, that site stayed retired, and the next loss would have needed a person.
 
 ## What it costs
 
 A node that falls silent just after a slow spell loses its shards after 7 to 13 s, and not 5 (simulated, 8 seeds). Ten seconds after the spell it is 5 again. The other two sites take edits meanwhile, but guarded ones wait if it was the decider.
-A real change of load can wait 16 minutes for its move.
+Beside late neighbours, a node that falters is dropped and retired where it used to be replaced at once. A real change of load can wait 16 minutes for its move.
 
 ## Beside it
 

@@ -110,3 +110,36 @@ func TestNodesThatAreAllLateMoveNoShardToEvenOutASmallDifference(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// Late neighbours put up with a node that falters, but not once its site is retired for it: the next loss would then need a person.
+func TestLateNodesTakeOverFromANeighbourThatHasGotTheirSiteRetired(t *testing.T) {
+	t.Parallel()
+	g := newGroups(1, nil)
+	g.placesIn = wire.NewestFormat
+	beBusy := func() {
+		g.machines[0].node.directory.Amend(func(t *placement.Table) {
+			for shard := range placement.All.Each() {
+				t.Loads[shard] = placement.Load{Generation: 1, Units: 4}
+			}
+		})
+		for _, m := range g.machines {
+			m.node.replicas.SetLate(true)
+		}
+		g.run(time.Second)
+	}
+	falter := func() {
+		weak := g.at(0)[0]
+		for end := g.now + 2*g.setup.Tuning.RetireAfter; !g.worksWithout(weak) && g.failure == nil; g.run(100 * time.Millisecond) {
+			if g.now > end {
+				g.failf("kept: the neighbours of %v do not serve all shards", weak)
+			}
+			weak.node.paused = true
+			g.run(900 * time.Millisecond)
+			weak.node.resumeInOrder()
+		}
+		g.expectEverySite(3 * time.Second)
+	}
+	if err := g.play(0, g.settle, beBusy, falter); err != nil {
+		t.Error(err)
+	}
+}
