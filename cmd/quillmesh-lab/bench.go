@@ -70,7 +70,7 @@ func (o *benchOptions) addFlags(cmd *cobra.Command) {
 	// compression costs a node. See journal/decisions/range-watches.md.
 	flags.BoolVar(&o.Gzip, "gzip", false, "the watchers that are not timed ask for compressed streams")
 	// --formatted makes every edit need a plan, as in a real contract. Off because the published figures were taken on plain text; turn it on
-	// after a change to planning or to looks. See journal/decisions/one-busy-document.md.
+	// after a change to planning or to looks. See journal/decisions/plans-in-jobs.md.
 	flags.BoolVar(&o.Formatted, "formatted", false, "give new documents some bold words in every few clauses")
 	flags.DurationVar(&o.Batch, "batch", 0, "gather edits for this long, and send them in one request (default: each alone)")
 	flags.IntVar(&o.Connections, "connections", 0, "the most for edits to each site (default: as many as there are descriptors for)")

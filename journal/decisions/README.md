@@ -39,6 +39,7 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 - [A busy text stays whole while memory is plentiful](busy-texts-stay-whole.md): why CPU rose as texts aged.
 - [Closed days of the pool's draws stay on the disk](closed-days-on-disk.md): a late op reads its day again.
 - [One busy document](one-busy-document.md): jobs that follow one another and answer for the text, an index on several cores, and the hot clause that is now the limit.
+- [A formatted text's edits are planned in jobs](plans-in-jobs.md): inquiries had served only plain text, which no real contract is.
 - [Lighter scenes and quicker images](lighter-images.md): a seventh off Peak's heap, and a fifth off the engine's time.
 
 ## Reviewing, history and Word
@@ -142,6 +143,7 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 - [Agents' tools](api-agents-tools.md): searches used to share the next copy of the text; a replace must name its base.
   **Partly replaced:** the shared copy, by [searching in place](search-in-place.md).
 - [The Day load, and searching the text where it lies](search-in-place.md): a filter for each leaf, built by readers, that also holds at old versions.
+- [Sieves](sieves.md): a block's filters side by side; a third off a search in the benchmark, and little off a node.
 - [Quotes, spaces and line ends that look alike](alike-forms.md): searching and quoting across their forms, and a replacement that keeps them.
 - [Hidden documents](api-hidden-documents.md): named versions and revocations are ordinary documents.
   **Partly replaced:** revocations as a document, by [a set at every node](revocations.md); the zip as the way to upgrade, by [full backups](backups.md).

@@ -20,7 +20,7 @@ Status: stands.
 - Whenever jobs run, and in whatever order they are heard from, an edit is refused or quoted as by a text that is always at hand: `TestAnEditIsAdmittedAlikeWhoeverHasTheText`.
 - Lanes write the same rows: `TestLanesMakeTheSameIndex`.
 
-An inquiry is answered only for a text with no values and no pins, and formatting that comes later voids the answer. Any other edit may need a plan, and so has the text come back, as every read does. A loan also ends every 256 ms, so that the text can be imaged or unloaded.
+An inquiry was at first answered only for a text with no values and no pins. [It now plans the edit too](plans-in-jobs.md). Formatting that comes later voids the answer, and the text then comes back, as it does for every read. A loan also ends every 256 ms, so that the text can be imaged or unloaded.
 
 ## Admitting: the options
 

@@ -26,3 +26,9 @@ A quiet node has no rounds, since its events do not wait for a common moment.
 
 In profiles of `bench firm --secure --scale 0.02 --rate 4500` on crowded cores, feeds fell from 12.4% of a node to 5.5%.
 On a quiet machine of 32 cores at 25,000 edits/s, two pairs of neighbouring windows of 5 s had 6.0 and 7.1 cores a node with rounds, against 6.3 and 7.3 without. That is within the drift of such a run.
+
+## Made at the same time
+
+- **A busy node no longer pauses for 0.5 ms between syncs.** Its commits go one at a time, so they already gather for as long as the disk takes. No figure was kept for this by itself, and [an earlier trial](scale-tail.md) found no difference. A starved node still pauses.
+- **Starting the next commit as the last ends,** without waiting for a cycle, was tried and taken out. It made overlapping cycles commit apart, which their test forbids. Its figures were not kept.
+- **A pong** no longer encodes the states that it leaves out. That was not timed.
