@@ -2,6 +2,7 @@ package api
 
 import (
 	"slices"
+	"time"
 
 	"quillmesh.dev/quillmesh/internal/ops/search"
 )
@@ -34,8 +35,11 @@ func (s *server) find(c *call) error {
 		return err
 	}
 	stale := c.stale() // This waits for the audit record, and a wall may come meanwhile.
-	return c.reply(findAnswer{slices.DeleteFunc(hits.List, func(h search.Hit) bool { return !c.who.sees(h.Doc) }), hits.Next, hits.Partial, stale})
+	return c.reply(findAnswer{slices.DeleteFunc(hits.List, func(h search.Hit) bool { return !c.who.sees(h.Doc) }), hits.Next, hits.Partial || c.isLongStale(), stale})
 }
+
+// isLongStale makes an answer partial, since any other is promised to have the edits of ten seconds ago.
+func (c *call) isLongStale() bool { return time.Since(c.asOf) > 10*time.Second }
 
 func (c *call) scopeOf(matter, after string, limit int) search.Scope {
 	return search.Scope{After: after, Limit: limit, Matter: matter, Caller: c.who.name(), Reach: c.who.readable(), Sees: c.who.sees}
@@ -66,6 +70,6 @@ func (c *call) addOpen(answer *listAnswer) error {
 		answer.Docs[i].Open = new(counts.Of[names[i]])
 	}
 	answer.Docs = slices.DeleteFunc(answer.Docs, func(doc listed) bool { return !c.who.sees(doc.Name) }) // A wall may have come meanwhile.
-	answer.Partial = answer.Partial || counts.Partial
+	answer.Partial = answer.Partial || counts.Partial || !counts.IsOff && c.isLongStale()
 	return err
 }

@@ -20,8 +20,8 @@ const (
 	askingLasts                = time.Minute
 	// pausePerChange spaces the looks at a busy node's changes, each of which costs by the documents that have changed.
 	pausePerChange, longestPause = 5 * time.Millisecond, 15 * time.Second
-	// scrubEvery lets many erasures share one rewriting of their shards.
-	scrubEvery = 10 * time.Second
+	// scrubEvery lets many erasures share one rewriting of their shards. A large index rests longer.
+	scrubEvery, longestScrubPause = 10 * time.Second, time.Minute
 	// unhostedFor outlasts a start, and is well within the time for which erased words may stay.
 	unhostedFor = time.Minute
 	// mostCredit is the longest burst of indexing.
@@ -142,8 +142,9 @@ func (x *indexer) round() {
 	}
 	if now.After(x.scrubAt) {
 		x.saveBookmarks()
+		began := time.Now()
 		_ = x.index.Scrub(x.ctx)
-		x.scrubAt = time.Now().Add(scrubEvery)
+		x.scrubAt = time.Now().Add(min(scrubEvery+10*time.Since(began), longestScrubPause))
 	}
 }
 

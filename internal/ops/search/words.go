@@ -122,6 +122,9 @@ func (o *Ops) addHits(ctx context.Context, hits *Hits, q *Query, docs []string) 
 		return node.InTime(err)
 	}
 	for i, hit := range found {
+		if problem.Has(errs[i], problem.Overloaded) { // Large texts may fit only one at a time.
+			hit, errs[i] = methodMatch.Read(ctx, o.node, docs[i], matchQuery{docs[i], q.Words, q.Caller})
+		}
 		if errs[i] != nil {
 			hits.Partial = hits.Partial || !problem.Has(errs[i], problem.NoSuchDocument)
 		} else if hit.Doc != "" {

@@ -7,6 +7,7 @@ import { h } from "../ui/dom";
 import { tell } from "../ui/frame";
 import type { TextView } from "../view/text-view";
 import { inNextLull } from "./lull";
+import { People } from "./mentions";
 
 const savingPatienceMs = 3000;
 
@@ -25,6 +26,9 @@ export class EditorContext {
   /** Is called when a new suggestion has been listed near the screen. The stream does not say where one is. */
   suggestedNearby = () => {};
 
+  /** Whom a comment may mention. */
+  readonly people: People;
+
   /** As the bar shows it. */
   title = "";
 
@@ -33,7 +37,9 @@ export class EditorContext {
   constructor(
     readonly view: TextView,
     readonly session: Session,
-  ) {}
+  ) {
+    this.people = new People(session);
+  }
 
   /** Adds a button to the bar. If `press` returns a boolean, the button shows it as being on or off. */
   addButton(label: string, press: () => boolean | void, pressed?: boolean): HTMLElement {

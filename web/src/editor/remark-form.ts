@@ -1,5 +1,6 @@
 import { h } from "../ui/dom";
 import type { EditorContext } from "./context";
+import { offerMentions, type People } from "./mentions";
 
 /** A third of the API's bound in bytes, which no script can then pass. */
 const mostCommentUnits = 5000;
@@ -12,6 +13,8 @@ interface Options<About> {
   cancel?(): void;
   /** Lets the person choose that the other side sees it. */
   mayShare?: boolean;
+  /** Typing @ offers these. */
+  people?: People;
   /** What its button says, if not the label. */
   action?: string;
   longest?: number;
@@ -41,7 +44,7 @@ export class RemarkForm<About = never> {
   constructor(
     label: string,
     private key: string,
-    { send, declines, cancel, mayShare, about, isExact, changed, action = label, longest = mostCommentUnits }: Options<About>,
+    { send, declines, cancel, mayShare, people, about, isExact, changed, action = label, longest = mostCommentUnits }: Options<About>,
   ) {
     const box = h("textarea", { "aria-label": label, placeholder: `${label}…`, rows: 2, required: true, maxlength: longest });
     const draft = JSON.parse(sessionStorage.getItem(key) ?? "{}");
@@ -59,6 +62,7 @@ export class RemarkForm<About = never> {
     ];
     this.dom = h("form", { onsubmit }, box, h("div", { class: "row" }, ...buttons));
     this.mayShare = !!mayShare;
+    if (people) offerMentions(box, people);
     box.oninput = () =>
       box.value ? sessionStorage.setItem(key, JSON.stringify({ text: box.value, about: about?.() })) : sessionStorage.removeItem(key);
     for (const event of ["input", "focus"]) box.addEventListener(event, () => changed?.(box.value));

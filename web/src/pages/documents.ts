@@ -8,7 +8,9 @@ import { chooseWordFile } from "../ui/word-files";
 import { nameFor, toTitle, when } from "../ui/words";
 import { signIn, signOut, whoAmI } from "./connect";
 import { drawCurtain } from "./curtain";
+import { NeedsMe } from "./needs-me";
 import { staleNote } from "./stale";
+import { TextSearch } from "./text-search";
 
 const rowsAtOnce = 200;
 const afterKeyMs = 200;
@@ -34,11 +36,12 @@ interface Shown {
 export async function showDocuments(visit: Visit): Promise<void> {
   const { client, me } = visit;
   const list = h("ul", { class: "documents" });
-  const search = h("input", { type: "search", placeholder: "Search titles", "aria-label": "Search titles" });
+  const search = h("input", { type: "search", placeholder: "Search titles and text", "aria-label": "Search titles and text" });
   const order = h("select", { "aria-label": "Sort by" }, ...Object.keys(orders).map((name) => h("option", {}, name)));
   const more = h("button", { hidden: true, "data-repeats": true, onclick: () => reload(shown.rows + rowsAtOnce) }, "Show more");
   const note = h("p", { class: "lede", role: "status" });
   const stale = staleNote();
+  const [needsMe, inText, heading] = [new NeedsMe(visit), new TextSearch(client), h("h2", {}, "All documents")];
   let docs: Listed[] = [];
   let shown: Shown = { words: "", order: "changed", rows: rowsAtOnce };
   let wanted = shown;
@@ -104,6 +107,7 @@ export async function showDocuments(visit: Visit): Promise<void> {
       try {
         await whoAmI(client);
         if (round % Math.ceil(docs.length / 1000) === 0) await dropBarred();
+        await inText.dropBarred();
       } catch (error) {
         if (!isFinal(error) || error.status !== 401) continue;
         drawCurtain("Sign in · Quillmesh");
@@ -115,6 +119,9 @@ export async function showDocuments(visit: Visit): Promise<void> {
 
   let timer: ReturnType<typeof setTimeout> | undefined;
   search.oninput = () => {
+    needsMe.dom.hidden = search.value !== "";
+    heading.textContent = search.value ? "In titles" : "All documents";
+    inText.find(search.value);
     clearTimeout(timer);
     timer = setTimeout(() => reload(), afterKeyMs);
   };
@@ -129,10 +136,21 @@ export async function showDocuments(visit: Visit): Promise<void> {
       me.role === "administrator" && h("a", { class: "tab", href: "/access" }, "Walls, credentials and the audit log"),
     );
   const mayCreate = mayEdit(me) && !me.suggest_only;
-  const content = [account, mayCreate && creator(visit), h("div", { class: "row" }, search, order), stale.dom, list, more, note];
+  const content = [
+    account,
+    mayCreate && creator(visit),
+    search,
+    needsMe.dom,
+    h("div", { class: "row heading" }, heading, order),
+    stale.dom,
+    list,
+    more,
+    note,
+    inText.dom,
+  ];
   showPage("Documents · Quillmesh", h("div", { class: "narrow" }, h("h1", {}, "Documents"), ...content));
   addEventListener("pageshow", (event) => event.persisted && location.reload()); // Create would still be at work.
-  await load();
+  await Promise.all([load(), needsMe.start()]);
   if (me.secure) void followRights();
 }
 

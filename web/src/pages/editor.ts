@@ -4,6 +4,7 @@ import { Authors } from "../editor/authors";
 import { EditorContext } from "../editor/context";
 import { storeDraft } from "../editor/drafts";
 import { Indicator } from "../editor/indicator";
+import { followLinks } from "../editor/links";
 import { inNextLull, noteTyping } from "../editor/lull";
 import { leave, open, type Opened } from "../editor/open";
 import { OtherTabs } from "../editor/other-tabs";
@@ -120,6 +121,7 @@ class EditorPage implements Host {
       cursor = view.selection.head;
     });
     this.resumeDraft();
+    followLinks(editor, (id) => this.review.goToComment(id));
     this.indicator.refresh();
     this.outline.refresh();
 

@@ -101,13 +101,25 @@ export class Board {
       const marks = found.filter((mark) => mark !== undefined).sort(byPlace);
       const mark = marks.at(direction > 0 ? 0 : -1);
       if (!mark) continue;
-      [this.activeMark, this.soughtAt] = [mark, performance.now()];
-      this.editor.view.select(mark.from, mark.from, "center");
-      for (const list of lists) if (list.kind === mark.kind) list.askWithin(0);
-      this.changed();
-      return mark;
+      return this.goTo(mark);
     }
     return undefined;
+  }
+
+  /** Goes to a comment anywhere in the document, and shows it even if it is resolved. */
+  async findComment(id: string): Promise<Mark | undefined> {
+    const comments = this.lists.find(({ kind }) => kind === "comments")!;
+    const mark = await comments.seek(start, 1, ({ item }) => item.id === id);
+    if (mark && !this.shows(mark)) this.showClosed = true;
+    return mark && this.goTo(mark);
+  }
+
+  private goTo(mark: Mark): Mark {
+    [this.activeMark, this.soughtAt] = [mark, performance.now()];
+    this.editor.view.select(mark.from, mark.from, "center");
+    for (const list of this.lists) if (list.kind === mark.kind) list.askWithin(0);
+    this.changed();
+    return mark;
   }
 
   /** Also one that is not shown. */

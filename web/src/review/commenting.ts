@@ -33,6 +33,7 @@ export class Commenting {
       declines: () => this.hasLostItsWords(),
       cancel: () => this.end(),
       mayShare: true,
+      people: editor.people,
       about: () => this.range && { ...this.range, words: this.wordsOf(this.range) },
     });
     this.dom = card({ key: newCommentKey, kind: "comments" }, "New comment", h("div"), this.form.dom);
@@ -82,7 +83,7 @@ export class Commenting {
   reply({ item }: CommentMark, text: string, external: boolean): string {
     this.editor.view.noteOtherStep({ what: "reply to a comment" });
     const { client, author } = this.editor.session;
-    const [id, body] = [client.nextID(), { reply_to: item.id, text, external, author }];
+    const [id, body] = [client.nextID(), { reply_to: item.id, text, external, author, mentions: this.editor.people.mentionedIn(text) }];
     void this.outbox.send({ route: "comments", id, body, about: clip(item.text, 400), typed: text });
     return id;
   }
@@ -104,7 +105,8 @@ export class Commenting {
       return true;
     };
     const about = this.wordsOf(range);
-    const outgoing: Outgoing = { route: "comments", id: session.client.nextID(), about, typed: text, external, reword };
+    const mentions = this.editor.people.mentionedIn(text);
+    const outgoing: Outgoing = { route: "comments", id: session.client.nextID(), about, typed: text, external, mentions, reword };
     reword();
     this.unconfirmed.add(range);
     this.editor.view.noteOtherStep({ what: "add a comment" });

@@ -11,12 +11,14 @@ import type { Decoration } from "../view/decorations";
 import { Board, start } from "./board";
 import { showByAuthor } from "./by-author";
 import { Cards } from "./cards";
+import { CommentList } from "./comment-list";
 import { Commenting, newCommentKey } from "./commenting";
 import { ConflictDialog } from "./conflicts";
 import { askForCounter } from "./counter";
 import { decisionName } from "./decision-names";
 import { HistoryPanel } from "./history";
 import { decorate, redline } from "./in-text";
+import { LastVisit } from "./last-visit";
 import { Margin, type Note } from "./margin";
 import { byPlace, type ConflictMark, hueOf, type Mark, type SuggestionMark, wordsOf } from "./marks";
 import { contentOf } from "./nearby";
@@ -39,6 +41,8 @@ export class ReviewTools {
   private threads: Threads;
   private suggesting: Suggesting;
   private commenting: Commenting;
+  private commentList: CommentList;
+  private lastVisit: LastVisit;
   // Suggesting keeps a person's typing out of the agreed text. Off because an editor's typing is meant to count; turn it on when someone else
   // decides. Its gain was not measured; see journal/decisions/reviewing-in-the-page.md.
   private modeButton = h("button", { class: "tab mode", title: "Your typing becomes suggestions (Ctrl-Shift-E)" }, "Suggest");
@@ -67,6 +71,8 @@ export class ReviewTools {
       redraw: () => this.decorateText(),
     });
     this.commenting = new Commenting(editor, this.outbox, () => this.commentEnded());
+    this.commentList = new CommentList(editor, (id) => this.goToComment(id));
+    this.lastVisit = new LastVisit(editor, visit);
     const actions = {
       mayComment: mayEdit(me),
       mayDecide: this.mayDecide,
@@ -96,6 +102,7 @@ export class ReviewTools {
     outbox.changed = () => unsent.refresh();
     outbox.adoptOthers();
     this.commenting.resume();
+    void this.lastVisit.start();
     this.redraw();
     editor.every(270, () => {
       unsent.refresh();
@@ -118,6 +125,10 @@ export class ReviewTools {
   async begin(): Promise<void> {
     await this.untracked.refresh();
     await this.step(1, start);
+  }
+
+  goToComment(id: string): Promise<void> {
+    return this.arriveAt(this.board.findComment(id), "That comment has been deleted.");
   }
 
   private decide(decision: Decision): Promise<void> {
@@ -159,6 +170,7 @@ export class ReviewTools {
         this.margin.dom.hidden = this.marginClosed = !this.margin.dom.hidden;
       }),
       [`${board.showClosed ? "Hide" : "Show"} resolved comments and lost rewrites`]: flip(() => (board.showClosed = !board.showClosed)),
+      "List all the comments": () => this.commentList.open(),
     }));
     modeButton.onclick = () => (this.switchMode(), view.focus());
     if (view.editable)
@@ -176,6 +188,7 @@ export class ReviewTools {
       ),
       button("Conflicts", "Step through the places where changes met", () => this.stepToConflict()),
       show,
+      this.lastVisit.dom,
     );
   }
 
@@ -229,10 +242,14 @@ export class ReviewTools {
     this.redraw();
   }
 
-  private async step(direction: 1 | -1, from?: typeof start): Promise<void> {
+  private step(direction: 1 | -1, from?: typeof start): Promise<void> {
+    return this.arriveAt(this.board.step(direction, undefined, from), "There are no suggestions, open comments or conflicts.");
+  }
+
+  private async arriveAt(sought: Promise<Mark | undefined>, ifNone: string): Promise<void> {
     try {
-      const mark = await this.board.step(direction, undefined, from);
-      if (!mark) return tell("There are no suggestions, open comments or conflicts.");
+      const mark = await sought;
+      if (!mark) return tell(ifNone);
       this.margin.dom.hidden = this.marginClosed = false;
       this.placeCards();
       this.margin.card(mark.key)?.focus({ preventScroll: true });

@@ -22,6 +22,7 @@ export interface Outgoing {
   query?: Query;
   /** A comment goes to the other side. */
   external?: boolean;
+  mentions?: string[];
   id: string;
   /** Without one, it is held until the words that it is about are saved, or there is only something to withdraw. */
   body?: object;
@@ -258,7 +259,16 @@ export class Outbox {
     };
     // A 409 means that an earlier wording got through.
     const call = { body: { ...body, id }, keepalive: JSON.stringify(body ?? {}).length < keepaliveUnits };
-    if (body) await client.write(doc, routeFor(item), call).catch(ignoring([409]));
+    // Until an upgrade is finished, a comment can mention nobody. Its words must still be saved.
+    const withoutMentions = (error: unknown) => {
+      if (!isFinal(error) || error.code !== "format_off" || item.route !== "comments") throw error;
+      return client.write(doc, "comments", { ...call, body: { ...call.body, mentions: undefined } });
+    };
+    if (body)
+      await client
+        .write(doc, routeFor(item), call)
+        .catch(withoutMentions)
+        .catch(ignoring([409]));
     // The earlier suggestion may have been decided meanwhile, or never have been taken.
     if (withdraws)
       await client
@@ -299,12 +309,13 @@ function isObsolete({ body, operations }: Outgoing): boolean {
 }
 
 function bodyOf(
-  { route, typed, external, moved = [], pasted = [] }: Outgoing,
+  { route, typed, external, mentions, moved = [], pasted = [] }: Outgoing,
   changes: Change[],
   { sync, author }: Session,
 ): object | undefined {
   const inOffsets = changes.map(({ from, to, insert }) => ({ from: sync.toOffset(from), to: sync.toOffset(to), insert }));
-  if (route === "comments") return { base: sync.version, from: inOffsets[0].from, to: inOffsets[0].to, text: typed, external, author };
+  if (route === "comments")
+    return { base: sync.version, from: inOffsets[0].from, to: inOffsets[0].to, text: typed, external, mentions, author };
   const sources = moved.map(({ from, to, insert }) => ({
     from: sync.toOffset(changes[0].from + from),
     to: sync.toOffset(changes[0].from + to),

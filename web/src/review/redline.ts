@@ -17,6 +17,12 @@ export async function showRedline(session: Session, from: string, to: string): P
     client.call<Snapshot>(`/v1/docs/${doc}/versions/${from}`),
     client.call<Redline>(`/v1/docs/${doc}/redline`, { query: { from: `@${from}`, to: to ? `@${to}` : sync.latest, context: 0 } }),
   ]);
+  await showChanges(session, `${from} → ${to || "the current text"}`, text, redline);
+}
+
+/** `text` is the older of the redline's two. */
+export async function showChanges(session: Session, heading: string, text: string, redline: Redline): Promise<void> {
+  const { client, doc } = session;
   // A version from a backup has only its text.
   const sides = [redline.from, redline.to].map((version) => (version.startsWith("restored-") ? [] : paragraphsAt(session, version)));
   const [styles, older, newer] = await Promise.all([client.call<Styles>(`/v1/docs/${doc}/styles`), sides[0], sides[1]]);
@@ -40,12 +46,7 @@ export async function showRedline(session: Session, from: string, to: string): P
   }
   showMore();
 
-  const title = h(
-    "div",
-    {},
-    h("h2", {}, `${from} → ${to || "the current text"}`),
-    h("p", {}, `${doc}: ${plural(changes.length, "change")}`),
-  );
+  const title = h("div", {}, h("h2", {}, heading), h("p", {}, `${doc}: ${plural(changes.length, "change")}`));
   const printAll = () => (showMore(Infinity), print());
   const buttons = [h("button", { onclick: printAll }, "Print"), h("button", { onclick: () => dialog.close(), autofocus: true }, "Close")];
   const dialog: HTMLDialogElement = h(

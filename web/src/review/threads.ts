@@ -1,6 +1,7 @@
 import { type Byline, isFinal, type Reply } from "../client";
 import { idInPath } from "../client/path";
 import type { EditorContext } from "../editor/context";
+import { linkToComment } from "../editor/links";
 import { draftKey, RemarkForm } from "../editor/remark-form";
 import { h } from "../ui/dom";
 import { tell } from "../ui/frame";
@@ -83,14 +84,29 @@ export class Threads {
       item.resolved && actions.mayComment && h("div", { class: "row" }, action("Reopen", "Saving…", reopen)),
       (open || boxes.reply.isInUse) && boxes.reply.dom,
       open && h("div", { class: "row resolve", onmousedown }, action("Resolve", "Saving…", resolve)),
+      this.link(item.id),
     );
+  }
+
+  private link(id: string): HTMLElement {
+    const href = linkToComment(this.editor.session.doc, id);
+    const onclick = async (event: Event) => {
+      event.preventDefault();
+      try {
+        await navigator.clipboard.writeText(href);
+        tell("The link is copied. It opens only for those who may read this document.");
+      } catch {
+        tell(`The comment’s link is ${href}`); // Browsers give the clipboard only to a page with TLS.
+      }
+    };
+    return h("a", { class: "permalink", href, onclick, "aria-label": "Copy its address", title: "Copy a link to this comment" });
   }
 
   private boxesOf(mark: CommentMark): Boxes {
     const send = (text: string, external: boolean) => void boxes.sent.add(this.actions.reply(mark, text, external));
     const boxes: Boxes = this.boxes.get(mark.key) ?? {
       mark,
-      reply: new RemarkForm("Reply", draftKey(this.editor, mark.key), { send }),
+      reply: new RemarkForm("Reply", draftKey(this.editor, mark.key), { send, people: this.editor.people }),
       sent: new Set(),
       rewording: new Map(),
     };

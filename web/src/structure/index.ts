@@ -7,7 +7,7 @@ import { askToErase } from "../ui/erasing";
 import { tell } from "../ui/frame";
 import { menu } from "../ui/menu";
 import type { Visit } from "../ui/visit";
-import { chooseWordFile, downloadWordFile, type Edition, editions } from "../ui/word-files";
+import { askToCopy, chooseWordFile, downloadWordFile, type Edition, editions } from "../ui/word-files";
 import { Clauses } from "./clauses";
 import { Formatter } from "./formatter";
 import { InsertDialogs } from "./insert-dialogs";
@@ -43,6 +43,7 @@ export class StructureTools {
     const printer = newPrinter(this.structured);
     const fileMenu = menu("File", () => ({
       ...(view.editable && { "Open a Word file…": () => chooseWordFile(visit) }),
+      ...(view.editable && { "New from this document…": () => void this.copy() }),
       ...Object.fromEntries(editions.map((edition) => [edition.label, () => void this.download(edition)])),
       Print: () => void printer.print(),
       ...(visit.me.role === "administrator" && { "Erase this document…": () => askToErase(visit, editor.session.doc, editor.title) }),
@@ -93,6 +94,11 @@ export class StructureTools {
   /** Forgets what was tied to positions in a text that has been replaced. */
   startOver(): void {
     this.structured.feed.startOver();
+  }
+
+  private async copy(): Promise<void> {
+    const { session, title } = this.editor;
+    if (await this.editor.whenSaved(this.othersUnsaved)) askToCopy(this.visit, session.doc, title, session.sync.version);
   }
 
   private async download(edition: Edition): Promise<void> {

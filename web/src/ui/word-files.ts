@@ -2,7 +2,7 @@
 
 import { type Client, isFinal, Uncertain } from "../client";
 import { h } from "./dom";
-import { goAndTell, tell } from "./frame";
+import { endNotice, goAndTell, smallDialog, tell } from "./frame";
 import { askForStart } from "./matter-choice";
 import { displayName, mayEdit, type Visit } from "./visit";
 import { nameFor, sentence, toTitle } from "./words";
@@ -69,6 +69,34 @@ export async function openWordFiles(visit: Visit, files: File[]): Promise<void> 
   if (docs.length === 0) return tell(report);
   const unchanged = location.pathname.startsWith("/d/") ? " The document that was open is unchanged." : "";
   goAndTell(docs.length === 1 ? `/d/${docs[0]}` : "/", report + unchanged);
+}
+
+/** Reuses a precedent. The copy is the clean file that the other side could have, so no comment, suggestion or history goes to another matter. */
+export function askToCopy(visit: Visit, doc: string, title: string, version: string): void {
+  const input = h("input", { value: toTitle(`${title} (copy)`), required: true, "aria-label": "Title of the new document" });
+  const complaint = h("p", { class: "complaint", role: "alert" });
+  const onsubmit = async (event: Event) => {
+    event.preventDefault();
+    try {
+      const file = await wordFileOf(visit, doc, version, { clean: true });
+      const start = file && (await askForStart(visit.client, "Add it"));
+      if (start === undefined) return;
+      const made = await addDocument(visit, start, new File([file!], `${input.value}.docx`));
+      endNotice();
+      if (made.doc) goAndTell(`/d/${made.doc}`, `This is a new document, made from “${title}”.`);
+      else complaint.textContent = made.report;
+    } catch (error) {
+      complaint.textContent = sentence((error as Error).message);
+    }
+  };
+  const buttons = [h("button", { class: "primary" }, "Create"), h("button", { type: "button", onclick: () => dialog.close() }, "Cancel")];
+  const detail = h("p", {}, "It gets the agreed text with its formatting, and no comments, suggestions or history.");
+  const dialog = smallDialog(
+    "New from this document",
+    detail,
+    h("form", { onsubmit }, input, complaint, h("div", { class: "row" }, ...buttons)),
+  );
+  input.select();
 }
 
 const isWordFile = (file: File) => /\.docx$/i.test(file.name);
@@ -142,24 +170,29 @@ export type Edition = (typeof editions)[number];
 
 /** The file has at least what `version` has. */
 export async function downloadWordFile(
-  { client }: Visit,
+  visit: Visit,
   doc: string,
   title: string,
   version: string,
   { query, suffix }: Edition,
 ): Promise<void> {
+  const file = await wordFileOf(visit, doc, version, query);
+  if (file) saveFile(file, `${title}${suffix}.docx`);
+}
+
+/** It gives nothing if the person takes a warning to heart. */
+async function wordFileOf({ client }: Visit, doc: string, version: string, query: Edition["query"]): Promise<Blob | undefined> {
   const [review, first] = [client.review(doc), { fresh: true, limit: 1, signal: AbortSignal.timeout(downloadPatienceMs) }];
   const [conflict, item] = await Promise.all([review.conflicts(first).next(), review.toCheck(first).next()]);
   if ((!conflict.done && !confirm(unsettledWarning)) || (!item.done && !confirm(uncheckedWarning))) return;
   const isUnsettled = !conflict.done || !item.done;
   const download = (force: boolean): Promise<Blob> =>
     client.exportWord(doc, { ...query, after: version, force }, AbortSignal.timeout(downloadPatienceMs));
-  const file = await download(isUnsettled).catch((error: unknown) => {
+  return download(isUnsettled).catch((error: unknown) => {
     if (!isFinal(error) || error.code !== "unsettled") throw error;
     const why = sentence(error.message.slice(0, error.message.lastIndexOf(":")));
     return confirm(`${why}\n\nDownload it anyway?`) ? download(true) : undefined;
   });
-  if (file) saveFile(file, `${title}${suffix}.docx`);
 }
 
 export function saveFile(file: Blob, name: string): void {
