@@ -25,6 +25,9 @@ const nowWithin = time.Second
 
 // ChangePage answers Changes. Read may be called once, on any goroutine, and may read the disk.
 type ChangePage struct {
+	// IsAhead says that the asker has passed entries that this replica has yet to apply.
+	IsAhead bool
+
 	changes *document.Changes
 	reset   bool
 	secret  Secret
@@ -71,7 +74,7 @@ func (q *Changes) try(s *Service, c *call) *problem.Error {
 	if s.state.Docs.Listing() && !q.Now {
 		return s.refuse(c, errListing)
 	}
-	page := &ChangePage{s.state.Docs.Changes(query, s.config.Saved(), s.state), reset, s.signer.secret}
+	page := &ChangePage{!present.Includes(query.After), s.state.Docs.Changes(query, s.config.Saved(), s.state), reset, s.signer.secret}
 	return s.answer(c, Answer{ChangePage: page})
 }
 

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -86,6 +87,7 @@ func (x *Index) Close(ctx context.Context) error {
 func (x *Index) Discard() error {
 	x.inUse.Lock()
 	defer x.inUse.Unlock()
+	x.losses.Add(1)
 	_ = x.closeLocked() // Whatever it could not write is not wanted.
 	err := os.RemoveAll(x.dir)
 	x.damaged.Store(err != nil)
@@ -100,12 +102,16 @@ func (x *Index) flush(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	select {
-	case <-flushed:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
+	for x.Err() == nil { // On a full disk Pebble tries for ever.
+		select {
+		case <-flushed:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(100 * time.Millisecond):
+		}
 	}
+	return x.Err()
 }
 
 // Scrub rewrites the shards from which anything has been removed.
@@ -127,7 +133,7 @@ func (x *Index) Scrub(ctx context.Context) error {
 	} else if err != nil {
 		return x.judge(err)
 	}
-	if err := x.judge(x.renewManifest()); err != nil {
+	if err := x.renewManifest(); err != nil {
 		return err
 	}
 	return x.write(func(b *pebble.Batch) {
@@ -154,9 +160,10 @@ func (x *Index) compact(ctx context.Context, shards []mesh.Shard) error {
 }
 
 // renewManifest is needed because a manifest has the first and the last key of every table that it has ever listed. Opening begins a new one.
-func (x *Index) renewManifest() error {
+func (x *Index) renewManifest() (err error) {
 	x.inUse.Lock()
 	defer x.inUse.Unlock()
+	defer func() { _ = x.judge(err) }() // before a reader can find it closed
 	if err := x.closeLocked(); err != nil {
 		return err
 	}

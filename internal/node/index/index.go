@@ -65,6 +65,7 @@ type Index struct {
 	inUse   sync.RWMutex // by readers, while the one who changes it might close db
 	db      *pebble.DB
 	damaged atomic.Bool
+	losses  atomic.Uint64
 }
 
 // ErrDamaged means that some of the files could not be read or written.
@@ -87,6 +88,12 @@ func (x *Index) Err() error {
 		return ErrDamaged
 	}
 	return nil
+}
+
+// Watch gives a test of whether what has since been read can be relied on. It cannot after damage, or if a shard's entries have been thrown away.
+func (x *Index) Watch() (isWhole func() bool) {
+	losses := x.losses.Load()
+	return func() bool { return x.Err() == nil && x.losses.Load() == losses }
 }
 
 func (x *Index) judge(err error) error {
@@ -193,6 +200,7 @@ func (x *Index) Clear(shard mesh.Shard) error {
 	if err := x.judge(it.Close()); err != nil || !hasAny {
 		return err
 	}
+	x.losses.Add(1)
 	return x.write(func(b *pebble.Batch) {
 		b.DeleteRange([]byte{byte(shard)}, []byte{byte(shard) + 1}, nil)
 		b.Set(keyOf(shard, unclean, ""), nil, nil)

@@ -24,7 +24,10 @@ const mostWaiting = 256
 const namesAtOnce = mostWaiting / 2
 
 // bearing are the kinds of change that can alter a document's entry.
-var bearing = change.KindsOf(change.Created, change.Changed, change.Turn, change.Erased)
+const bearing = change.Told
+
+// urgent are those that somebody may be needed for, so they do not wait for the document's edits to pause.
+var urgent = change.KindsOf(change.Comment, change.Suggestion, change.Decision)
 
 // backlog is what the index lacks of one shard.
 type backlog struct {
@@ -38,6 +41,7 @@ type backlog struct {
 	isVoid   bool         // what the index has of the shard is of another history, and must go before anything is added
 	isSaved  bool         // the bookmark is in the index
 	looked   sighting     // when it last caught up
+	level    *loop.Host   // has applied all that Place has passed. Another's texts may be older, and no change would tell of the rest
 	erasures change.Place // how far it has looked for those alone, while it was behind
 	hostedAt time.Time
 }
@@ -56,7 +60,7 @@ type bookmark struct {
 type waiter struct {
 	since, changedAt time.Time // zero for one that need not rest
 	changes          int
-	isErased         bool
+	kinds, lateKinds change.Kinds // of all its changes, and of those since it was last due
 	retryAt          time.Time
 	failures         int
 }
@@ -75,7 +79,7 @@ func (b *backlog) restore(saved []byte) {
 		b.bookmark = bookmark{}
 	}
 	for _, doc := range b.Waiting {
-		b.note(doc, time.Time{}, false)
+		b.note(doc, time.Time{}, 0)
 	}
 	b.Waiting, b.isSaved, b.hostedAt = nil, true, time.Now()
 }
@@ -103,11 +107,11 @@ func (b *backlog) void() {
 }
 
 func (b *backlog) beginAt(mark bookmark) {
-	b.bookmark, b.waiting, b.looked, b.erasures = mark, nil, sighting{}, change.Place{}
+	b.bookmark, b.waiting, b.looked, b.level, b.erasures = mark, nil, sighting{}, nil, change.Place{}
 	b.isVoid, b.isSaved, b.isBehind = true, false, false
 }
 
-func (b *backlog) note(doc string, now time.Time, isErased bool) {
+func (b *backlog) note(doc string, now time.Time, kinds change.Kinds) {
 	w := b.waiting[doc]
 	if w == nil {
 		if b.waiting == nil {
@@ -116,7 +120,7 @@ func (b *backlog) note(doc string, now time.Time, isErased bool) {
 		w = &waiter{since: now}
 		b.waiting[doc] = w
 	}
-	w.changedAt, w.isErased, b.isSaved = now, w.isErased || isErased, false
+	w.changedAt, w.kinds, w.lateKinds, b.isSaved = now, w.kinds|kinds, w.lateKinds|kinds, false
 	w.changes++
 }
 
@@ -133,12 +137,12 @@ func (b *backlog) refresh(ctx context.Context, h *loop.Host, status replica.Stat
 		mark, room, looked := b.progress()
 		if looked == now {
 			break
-		} else if room <= 0 || read >= 4*mostWaiting {
+		} else if room <= 0 && b.isLevel(h) || read >= 4*mostWaiting {
 			b.fallBehind()
 			return read, nil
 		}
 		var n int
-		if n, more, err = b.readChanges(ctx, h, mark, room, now); err != nil {
+		if n, more, err = b.readChanges(ctx, h, mark, max(room, 1), now); err != nil {
 			return read, err
 		}
 		read += max(n, 1)
@@ -153,6 +157,12 @@ func (b *backlog) progress() (_ bookmark, room int, looked sighting) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return b.bookmark, mostWaiting - len(b.waiting), b.looked
+}
+
+func (b *backlog) isLevel(h *loop.Host) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.level == h
 }
 
 func (b *backlog) fallBehind() {
@@ -182,12 +192,14 @@ func (b *backlog) readChanges(ctx context.Context, h *loop.Host, mark bookmark, 
 		return 0, true, nil
 	}
 	for i, at := 0, time.Now(); i < len(page.Changes); i++ {
-		b.note(page.Changes[i].Doc, at, page.Changes[i].Kind == change.Erased)
+		b.note(page.Changes[i].Doc, at, change.KindsOf(page.Changes[i].Kind))
 	}
-	if b.Place = page.Through; !page.More && b.Place.Includes(change.After(b.Place.Timeline, now.committed)) {
+	if b.Place, b.isBehind = page.Through, page.More || a.ChangePage.IsAhead; a.ChangePage.IsAhead {
+		return len(page.Changes), false, nil
+	}
+	if b.level = h; !page.More && b.Place.Includes(change.After(b.Place.Timeline, now.committed)) {
 		b.looked = now
 	}
-	b.isBehind = page.More
 	return len(page.Changes), page.More, nil
 }
 
@@ -200,7 +212,7 @@ func (b *backlog) readNames(ctx context.Context, h *loop.Host, after string) err
 	defer b.mu.Unlock()
 	for _, b.ListedUntil = range a.Docs {
 		if b.waiting[b.ListedUntil] == nil {
-			b.note(b.ListedUntil, time.Time{}, false)
+			b.note(b.ListedUntil, time.Time{}, 0)
 		}
 	}
 	b.IsListed, b.isSaved = len(a.Docs) < namesAtOnce, false
@@ -246,17 +258,47 @@ type task struct {
 // longestWait is how long a document that never rests goes without being indexed.
 const longestWait = 2 * time.Minute
 
-// due gives the documents that have not changed for some time, or have waited too long, the oldest first.
-func (b *backlog) due(now time.Time, rest time.Duration) (tasks []task) {
+// A rank is a document's claim on the indexer's time. What people are doing comes before what has long been there.
+type rank int
+
+const (
+	erasedRank rank = iota
+	urgentRank
+	changedRank
+	listedRank
+	ranks
+)
+
+func (w *waiter) rank() rank {
+	switch {
+	case w.kinds.Has(change.Erased):
+		return erasedRank
+	case w.kinds&urgent != 0:
+		return urgentRank
+	case w.kinds != 0:
+		return changedRank
+	}
+	return listedRank
+}
+
+// due gives the documents of one rank that have not changed for some time, or have waited too long, the oldest first. They are to be read at h.
+func (b *backlog) due(h *loop.Host, r rank, now time.Time, rest time.Duration) (tasks []task) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.isVoid {
+	if b.isVoid || b.level != h && r != erasedRank {
 		return nil
 	}
+	longest := longestWait
+	if r == urgentRank {
+		longest = 3 * rest
+	}
 	for doc, w := range b.waiting {
-		hasRested := b.isBehind || now.Sub(w.changedAt) >= rest || now.Sub(w.since) >= longestWait
-		if w.isErased || hasRested && now.After(w.retryAt) {
-			tasks = append(tasks, task{doc, *w, w})
+		if w.rank() != r {
+			continue
+		}
+		hasRested := b.isBehind || now.Sub(w.changedAt) >= rest || now.Sub(w.since) >= longest
+		if r == erasedRank || hasRested && now.After(w.retryAt) {
+			tasks, w.lateKinds = append(tasks, task{doc, *w, w}), 0
 		}
 	}
 	slices.SortFunc(tasks, func(a, b task) int { return a.since.Compare(b.since) })
@@ -272,7 +314,7 @@ func (b *backlog) finish(t task, now time.Time, err error) {
 	case err != nil:
 		w.retryAt, w.failures = now.Add(time.Second<<min(w.failures, 6)), w.failures+1
 	case w.changes != t.changes:
-		w.since, w.failures = now, 0
+		w.since, w.failures, w.kinds = now, 0, w.lateKinds
 	default:
 		delete(b.waiting, t.doc)
 		b.isSaved = false

@@ -104,11 +104,12 @@ type candidates struct {
 }
 
 func (o *Ops) candidatesHere(ctx context.Context, q candidateQuery) (found candidates, err error) {
+	isWhole := o.index.Watch()
 	if found.lack, err = o.lackHere(ctx, q.Shards); err != nil {
 		return found, err
 	}
-	if found.Docs, err = o.index.Find(ctx, q.Shards, q.Any, q.After, max(q.Limit, 1)); o.index.Err() != nil {
-		return candidates{lack: lack{IsBehind: true}}, nil // It is about to be made anew.
+	if found.Docs, err = o.index.Find(ctx, q.Shards, q.Any, q.After, max(q.Limit, 1)); !isWhole() {
+		return candidates{Docs: found.Docs, lack: lack{IsBehind: true}}, nil // It is being made anew.
 	}
 	return found, node.InTime(err)
 }

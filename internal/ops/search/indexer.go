@@ -24,8 +24,10 @@ const (
 	scrubEvery, longestScrubPause = 10 * time.Second, time.Minute
 	// unhostedFor outlasts a start, and is well within the time for which erased words may stay.
 	unhostedFor = time.Minute
-	// mostCredit is the longest burst of indexing.
-	mostCredit = 250 * time.Millisecond
+	// These bound a burst of indexing. Each round looks at every backlog, which too short a burst would not repay.
+	leastCredit, mostCredit = 50 * time.Millisecond, 250 * time.Millisecond
+	// mostDebt is for a document that took long because the process was held up, and not by its work.
+	mostDebt = 5 * time.Second
 )
 
 // indexer is the one goroutine that changes the index.
@@ -37,7 +39,7 @@ type indexer struct {
 	creditedAt      time.Time
 	lookAt, scrubAt time.Time
 	resumeAt        time.Time // after a failure
-	firstShard      int
+	firstShard      [ranks]int
 	hasWorkLeft     bool
 }
 
@@ -49,14 +51,14 @@ func (o *Ops) KeepIndexing() {
 	for {
 		pause := tick
 		if x.hasWorkLeft {
-			pause = min(tick, time.Duration(float64(-x.credit)/x.share()))
+			pause = min(tick, time.Duration(float64(leastCredit-x.credit)/x.share()))
 		}
 		select {
 		case <-x.ctx.Done():
 			return
 		case <-time.After(pause):
 		}
-		if x.hasWorkLeft = false; o.node.Format().Has(wire.Events) && time.Now().After(x.resumeAt) {
+		if x.hasWorkLeft = false; time.Now().After(x.resumeAt) {
 			x.round()
 		}
 		if err := o.index.Err(); err != nil {
@@ -108,11 +110,11 @@ func (o *Ops) isAsked() bool {
 
 // share is the part of one core that indexing may take. Pebble's compactions take about as much again.
 func (x *indexer) share() float64 {
-	switch {
+	switch cores := float64(runtime.GOMAXPROCS(0)); {
 	case x.node.Load() == document.Quiet:
-		return min(max(float64(runtime.GOMAXPROCS(0))/8, 0.25), 1)
+		return min(max(cores/8, 0.25), 1)
 	case x.isAsked():
-		return 0.1
+		return min(max(cores/64, 0.05), 0.25)
 	}
 	return 0.005
 }
@@ -124,19 +126,24 @@ func (x *indexer) round() {
 	if x.isAsked() {
 		rest = restIfAsked
 	}
-	for i, first := 0, x.firstShard; i < mesh.Shards && x.ctx.Err() == nil; i++ {
-		b := &x.shards[(first+i)%mesh.Shards]
-		h := x.hostOf(b, now)
-		if h != nil && (looks || b.hasMore() && x.credit > 0) {
-			read += x.look(b, h)
+	var hosts [mesh.Shards]*loop.Host
+	for shard := 0; shard < mesh.Shards && x.ctx.Err() == nil; shard++ {
+		b := &x.shards[shard]
+		if hosts[shard] = x.hostOf(b, now); hosts[shard] != nil && (looks || b.hasMore() && x.credit > 0) {
+			read += x.look(b, hosts[shard])
 		}
 		if b.takeVoid() {
 			_ = x.index.Clear(b.shard)
 		}
-		if h != nil && x.work(b, rest) {
-			x.firstShard = int(b.shard) + 1 // so that every shard gets its turn at the credit
+	}
+	for r := range ranks {
+		for i, first := 0, x.firstShard[r]; i < mesh.Shards && (r == erasedRank || x.credit > 0); i++ {
+			if b := &x.shards[(first+i)%mesh.Shards]; hosts[b.shard] != nil && x.work(b, b.due(hosts[b.shard], r, time.Now(), rest)) {
+				x.firstShard[r] = int(b.shard) + 1 // so that every shard gets its turn at the credit
+			}
 		}
 	}
+	x.hasWorkLeft = x.hasWorkLeft || x.credit <= 0
 	if looks {
 		x.lookAt = now.Add(min(time.Duration(read)*pausePerChange, longestPause))
 	}
@@ -151,6 +158,9 @@ func (x *indexer) round() {
 // hostOf gives nil unless the shard's replica here can be read. It voids a shard whose erasures this node would not hear of.
 func (x *indexer) hostOf(b *backlog, now time.Time) *loop.Host {
 	h, _ := x.node.Host(b.shard)
+	if !x.node.Format().Has(wire.Events) { // as after a restore from before the upgrade
+		h = nil
+	}
 	if h != nil && h.Condition().Serving && !h.Condition().Listing {
 		b.hostedAt = now
 		return h
@@ -177,15 +187,14 @@ func (x *indexer) look(b *backlog, h *loop.Host) (read int) {
 	return read
 }
 
-// work indexes the documents that are due, as far as the credit goes, and reports whether it has spent any. An erasure needs none.
-func (x *indexer) work(b *backlog, rest time.Duration) (hasSpent bool) {
-	for _, t := range b.due(time.Now(), rest) {
+// work indexes some documents, as far as the credit goes, and reports whether it has spent any. An erasure needs none.
+func (x *indexer) work(b *backlog, tasks []task) (hasSpent bool) {
+	for _, t := range tasks {
 		switch {
-		case t.isErased:
+		case t.rank() == erasedRank:
 			b.finish(t, time.Now(), x.index.Remove(t.doc))
-		case !x.node.HasDiskToSpare() || x.ctx.Err() != nil:
-		case x.credit <= 0:
-			x.hasWorkLeft = true
+		case x.credit <= 0 || !x.node.HasDiskToSpare() || x.ctx.Err() != nil:
+			return hasSpent
 		default:
 			err := problem.Surviving(func() error { return x.update(t.doc) })
 			b.finish(t, time.Now(), err)
@@ -205,7 +214,7 @@ func (x *indexer) update(doc string) error {
 		return err
 	}
 	began := time.Now() // A wait for the replica is no work.
-	defer func() { x.credit -= time.Since(began) }()
+	defer func() { x.credit = max(x.credit-time.Since(began), -mostDebt) }()
 	e, err := x.entryOf(ctx, doc, text)
 	if err != nil {
 		return err

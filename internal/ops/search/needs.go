@@ -75,13 +75,14 @@ func (o *Ops) open(ctx context.Context, docs []string) (Counts, error) {
 }
 
 func (o *Ops) openHere(ctx context.Context, docs []string) (Counts, error) {
+	isWhole := o.index.Watch()
 	lacking, err := o.lackHere(ctx, shardsOf(docs))
 	counts := Counts{Of: map[string]Open{}, Partial: lacking.IsBehind}
 	slices.Sort(lacking.Waiting)
 	for _, doc := range docs {
-		note, failure := o.index.Note(doc)
+		note, _ := o.index.Note(doc) // The index keeps its own failure.
 		_, waits := slices.BinarySearch(lacking.Waiting, doc)
-		if counts.Partial = counts.Partial || waits || failure != nil; note != nil {
+		if counts.Partial = counts.Partial || waits || !isWhole(); note != nil {
 			counts.Of[doc] = decodeOpen(note)
 		}
 	}

@@ -12,6 +12,8 @@ const mostShown = 200;
 const recheckMs = 5000;
 /** The least time between two readings, and so the wait for counts that are still being made. */
 const soonMs = 1000;
+/** In a busy firm some document is always being counted, so only the first few partial answers are asked for again at once. */
+const mostHurried = 5;
 
 export class NeedsMe {
   readonly dom = h("section", { class: "needs", "aria-label": "Needs me" });
@@ -20,6 +22,7 @@ export class NeedsMe {
   private matterNames = new Map<string, string>();
   private drawn = "";
   private dueAt = 0;
+  private partials = 0;
 
   constructor(private visit: Visit) {
     this.author = visit.me.secure ? undefined : displayName(visit.me);
@@ -35,7 +38,7 @@ export class NeedsMe {
   private async keepFollowing(): Promise<void> {
     const mine = { toMe: true, myTeams: true, author: this.author };
     for (; ; await pause(recheckMs))
-      await this.visit.client.follow(mine, ({ events }) => events.length > 0 && (this.dueAt = 0)).catch(() => {});
+      await this.visit.client.follow(mine, ({ events }) => events.length > 0 && (this.dueAt = this.partials = 0)).catch(() => {});
   }
 
   private async keepRefreshing(): Promise<void> {
@@ -52,7 +55,8 @@ export class NeedsMe {
         { author: this.author, limit: mostShown },
         AbortSignal.timeout(recheckMs),
       );
-      if (partial) this.dueAt = 0;
+      this.partials = partial ? this.partials + 1 : 0;
+      if (partial && this.partials <= mostHurried) this.dueAt = 0;
       const groups = Map.groupBy(docs, ({ matter = "" }) => matter);
       await Promise.all([...groups.keys()].map((matter) => this.learnName(matter)));
       this.draw(groups, `${number(docs.length)}${next ? "+" : ""}`, !!partial);
