@@ -81,12 +81,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Over nine tenths of today's pool is spent or held. See quillmesh pool and quillmesh holds, or raise it with quillmesh limit.
+      - alert: QuillmeshAgentSpendingFast
+        expr: deriv(quillmesh_pool_agent_spent_tokens{agent!=""}[1m]) * 3600 > ignoring (agent) group_left quillmesh_pool_limit_tokens
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: At this rate {{ $labels.agent }} would spend a whole day's pool within an hour. Pause it with quillmesh cap agent:{{ $labels.agent }} 0.
       - alert: QuillmeshNoHeadroom
         expr: rate(quillmesh_http_refusals_total{code="no_headroom"}[2m]) > 0
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: Agents keep being refused for lack of tokens. See quillmesh pool, and the budgets of their documents.
+          summary: Agents keep being refused for lack of tokens. See quillmesh pool, quillmesh cap, and the budgets of their documents.
       - alert: QuillmeshDiskFilling
         expr: quillmesh_disk_free_bytes < 4 * quillmesh_disk_reserve_bytes
         for: 1m
@@ -111,6 +117,24 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: A damaged store may still hold erased text. Run quillmesh status at this node, which names its folder.
+      - alert: QuillmeshBackupOld
+        expr: quillmesh_backup_age_seconds > 60
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: This node's latest changes are not in the backup. It may be shipping new bases after a crash or a move. Otherwise its log says why.
+      - alert: QuillmeshBackupOldAtTwoSites
+        expr: count(max by (site) (quillmesh_backup_age_seconds) > 60) > 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: Two sites' backups are old, so a loss of all sites could lose recent edits. Run quillmesh backups verify, and read the nodes' logs.
+      - alert: QuillmeshBackupsDoNotExpire
+        expr: quillmesh_backup_expiry_failing > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: Expired backups, which may hold erased text, cannot be deleted. This node's log says why.
       - alert: QuillmeshCertificateExpiring
         expr: quillmesh_certificate_expiry_timestamp_seconds - time() < 30 * 24 * 3600
         for: 1m

@@ -34,7 +34,9 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 - [Giving memory back](flat-memory.md): what a burst left behind, and checkpoints that nobody feels.
 - [Old versions stay encoded](text-archive.md): a short document with a long history keeps a snapshot and a log, and decodes them when an old version is needed.
 - [Old versions stay on the disk](shelved-versions.md): when memory is short they lie in chunks of the image, and the contract's window is kept.
-- [Conflicts' details on the disk](details-on-disk.md): not built. What it would gain, and what stands in its way.
+- [Conflicts' details on the disk](details-on-disk.md): when memory is short they are only in the cold history. Why that does not help one large document.
+- [What comes back from the disk pushes no text out](stopovers.md): why a crowd of old bases stopped a node, and when the history's index reads versions.
+- [Closed days of the pool's draws stay on the disk](closed-days-on-disk.md): a late op reads its day again.
 - [One busy document](one-busy-document.md): jobs that follow one another and answer for the text, an index on several cores, and the hot clause that is now the limit.
 - [Lighter scenes and quicker images](lighter-images.md): a seventh off Peak's heap, and a fifth off the engine's time.
 
@@ -101,6 +103,7 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 - [Unequal flags](unequal-flags.md): why the retention of history is one setting, and why the least `--memory` sets every site's limits.
 - [Closed after a restore](closed-after-a-restore.md): why only administrators get in until one confirms, and why that is a record in the list of revocations.
 - [Backups](backups.md): converting the disks of 0.1 one node at a time, and the tokens that a restore of node groups counted twice.
+- [Continuous backups](continuous-backups.md): one stream of commits for each node, with bases among them that need no frozen view.
 - [IDs and ledgers expire](expiry.md): each site thins its own archive, and forgets an ID only when no site could apply its retry.
 - [The log stays in Pebble](disk-log.md): a segment log was built, was a little faster, and was removed.
 - [The WAL goes past the page cache](direct-wal.md): whole blocks into filled files, and a simulated disk that tears them.
@@ -144,6 +147,8 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 - [Walls and shares](walls.md): rules that never change, in the revocations' list, and why someone behind a wall is refused whatever is about all documents.
 - [One function for rights](one-function-for-rights.md): every route, list and replica asks the same decision.
 - [Matters](matters.md): settings in the policy list, why a change replaces by tag and depth, and 100,000 of them in a node.
+- [Caps](caps.md): allowances in memory, one granter, and a logged promise in place of logged grants.
+- [Bills](bills.md): a call keeps the rates of its time, and when a month is final.
 - [The details of a charge](charge-details.md): a time, a matter and four counts in the op that makes it.
 - [Single sign-on](sign-on.md): no state at the nodes, one ID for each login, and a key that cannot make an administrator.
 - [The audit log](audit-log.md): a stream for each process, and what a flood of refusals costs.
@@ -166,6 +171,7 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 - [Work that grew with the documents](grows-with-changes.md): checkpoints, erasures and the sweep now grow with the changes.
 - [Placing shards by their work](placing-by-work.md): why the first node filled first, a band of a tenth, and a handicap for slow machines.
 - [One writer for the watchers](one-writer.md): the feed writes for those who keep up, below TLS and without waiting; a pause of 4 ms.
+- [A busy node's feeds go in rounds](rounds.md): one goroutine for 256 small feeds, where each woke three times for an event.
 - [Overload with retries](overload-with-retries.md): refusals took the cores, and a flood passed for a stall.
 - [Send while syncing](speed-parallel-send.md): the two disks work in parallel.
 - [The beat](speed-beat.md): what no acknowledgement waits for is gathered for a few ms.

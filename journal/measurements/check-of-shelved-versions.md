@@ -11,7 +11,7 @@ It tried [shelved versions](../decisions/shelved-versions.md) on four crowded co
   With memory full, such a text now gets an image at once, and its old versions go at once.
 - **A text came back heavier than it left,** since its image was older than its last sweep. The lightest leave first, so that undid each sweep. A load now lets go of what the text had.
 
-**The last two fixes did not revive the stopped nodes.** Decoding left their profile, and the rate was 170 to 290 edits/s. By then late answers had made so many conflicts that the texts did not fit at all: [`taking-turns`](../../docs/known-issues/taking-turns.md).
+**The last two fixes did not revive the stopped nodes.** Decoding left their profile, and the rate was 170 to 290 edits/s. By then late answers had made so many conflicts that the texts did not fit at all: [`taking-turns`](../decisions/stopovers.md).
 **Nor has a run shown that they prevent the stop.** On a fresh cluster with 34 MB in use, both builds came through such a crowd, once each, and had their whole rate in the next round.
 The fixed build took 8.8 s, with 772 edits/s in that round, and the earlier one 4.3 s, with 1,422: dropping at once costs an image, and often a second decoding. The first run, with 44 MB in use, has yet to be repeated.
 So those two changes were taken out again, and are [a patch](check-of-shelved-versions.patch). Repeat the first run with and without it.
@@ -27,7 +27,7 @@ The same load, with 30 new writers every 15 s. These are MB of one node's sample
 | the pool | 8 | 15 | 19 | 24 | 26 |
 
 - **The pool's draws have a bound,** so 230 MB in half an hour was a wrong guess. A shard tells 4,096 spenders apart in a day. Filled directly, 64 shards took 16.0 MB a day, and 129 MB from the eighth day on.
-  The table's row also has the copies that checkpoints and the logged book make. None of it is in a share: [`draws-in-memory`](../../docs/known-issues/draws-in-memory.md).
+  The table's row also has the copies that checkpoints and the logged book make. None of it is in a share: [`draws-in-memory`](../decisions/closed-days-on-disk.md).
 - **The texts do not level off,** since this load's conflicts are never settled. They gained over 1 MB a minute. So memory is flat only for work whose conflicts are settled, or rare.
 - At 256 MiB the collector's limit is 185 MB. The logs, links and IDs have 30 MB of it whatever the load, so a full share of texts leaves little room for garbage.
 

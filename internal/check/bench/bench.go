@@ -52,6 +52,7 @@ type Options struct {
 	Rate          float64
 	Watchers      int
 	RangeWatchers int           // of 5,000 characters each, all at the first site
+	Formatted     bool          // a new document gets bold words, so that every edit needs a plan
 	Gzip          bool          // the watchers that only drain ask for compression
 	Batch         time.Duration // for which edits gather into one request; 0 sends each alone
 	Connections   int           // at most, for edits to each site
@@ -98,6 +99,7 @@ type run struct {
 // Run plays a scenario and checks the outcome. A broken promise is in the report; an error means that there is none.
 func Run(ctx context.Context, scenario *Scenario, options Options) (*Report, error) {
 	options.Lab.PoolLimit = cmp.Or(options.Lab.PoolLimit, scenario.poolLimit, 1e15)
+	options.Lab.PoolPeriod = cmp.Or(options.Lab.PoolPeriod, scenario.dayLength)
 	options.Lab.Nodes = cmp.Or(options.Lab.Nodes, scenario.nodes)
 	options.Lab.Secure = options.Lab.Secure || scenario.secure
 	if scenario.standIn {

@@ -84,6 +84,12 @@ func (w *World) runPhases(seed uint64) {
 	if w.setup.Follows {
 		phases = append(phases, w.auditFollowers)
 	}
+	if w.setup.Returns {
+		phases = append(phases, w.auditLists)
+	}
+	if w.setup.Caps {
+		phases = append(phases, func() { w.expectToSpendCap(mesh.Everyone) }, w.heal)
+	}
 	if w.setup.Upgrades {
 		phases = append(phases, w.auditFormats)
 	}
@@ -119,6 +125,9 @@ const slowTextSeeds = exitSeeds / 2
 
 // drawSetup shrinks every size and window, so that a run of seconds meets what takes a real cluster hours.
 func drawSetup(seed uint64) Setup {
+	if seed >= returnSeeds {
+		return drawReturns(seed)
+	}
 	if listsRecords(seed) {
 		return drawListing(seed)
 	}
@@ -200,6 +209,9 @@ func (w *World) chaos(d time.Duration, calm bool) {
 	if w.setup.Listings {
 		chosen = append(chosen, (*World).wipe, (*World).wipe)
 	}
+	if w.setup.Returns {
+		chosen = append(chosen, (*World).crash, (*World).isolate)
+	}
 	if calm {
 		chosen = pick(w, nil, []func(*World){(*World).move}) // a planned move loses no site
 	}
@@ -260,6 +272,9 @@ func (w *World) loseOne() {
 	w.block(others, mesh.SiteSetOf(lost.id), 1)
 	w.run(w.upTo(2 * time.Second))
 	w.expectProgress(others)
+	if w.setup.Caps && w.failure == nil && w.chance(0.5) {
+		w.expectToSpendCap(others)
+	}
 	if w.chance(0.5) {
 		w.expectToSpendAll(w.sites[pick(w, slices.Collect(others.All())...)].process)
 	}

@@ -18,6 +18,8 @@ import (
 
 // World is one simulated cluster, with its network, its clients and its clock.
 type World struct {
+	returns ReturnCoverage
+
 	Traced HistoryCoverage
 
 	setup     Setup
@@ -44,6 +46,7 @@ type World struct {
 	following
 	settings
 	upgrade
+	capping
 
 	holdsCompute bool // no job that keeps a core busy may begin
 
@@ -58,6 +61,7 @@ type Setup struct {
 	Dry          bool     // the others have spent their share, so that the sites can see the pool run out
 	Exits        bool     // processes are reported to have ended, truly or not
 	Seals        bool     // a process that is killed leaves a seal
+	Returns      bool     // documents are made all the time, and a stale disk lists those that it has missed
 	Listings     bool     // snapshots may be partial, and sites are often wiped
 	LosesNotices bool     // every notice of bounds is lost
 	Erases       bool     // clients also make, hold and erase documents of their own
@@ -65,6 +69,7 @@ type Setup struct {
 	Settings     bool     // clients also race to change settings, with requests that are held back
 	SlowTexts    bool     // during the faults, a job that keeps a core busy can take seconds
 	Calls        bool     // agents call models, and documents have budgets
+	Caps         bool     // agents and matters have caps instead
 	Hostile      bool     // agents misuse the IDs of their calls
 	SharedIDs    bool     // they give those IDs to edits too
 	Authors      bool     // edits have several authors, and every reading's conflicts are checked

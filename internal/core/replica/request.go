@@ -33,6 +33,8 @@ type (
 	Seen        = service.Seen
 	Ledger      = service.Ledger
 	Totals      = service.Totals
+	Closed      = service.Closed
+	CapUse      = service.CapUse
 	Holds       = service.Holds
 	PoolRequest = service.PoolRequest
 	Erase       = service.Erase

@@ -17,7 +17,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
-// Request is one of *Edit, *Import, *Verdict, *Create, *Read, *Glance, *History, *Staleness, *Barrier, *List, *Summaries, *Changes, *Announce, *Seen, *Ledger, *Totals, *Holds, *PoolRequest, *Get, *Set, *Erase, *Lapsed and *Decisions.
+// Request is one of *Edit, *Import, *Verdict, *Create, *Read, *Glance, *History, *Staleness, *Barrier, *List, *Summaries, *Changes, *Announce, *Seen, *Ledger, *Totals, *CapUse, *Closed, *Holds, *PoolRequest, *Get, *Set, *Erase, *Lapsed and *Decisions.
 // Each gets exactly one Answer, within Config.Patience, unless the replica is thrown away.
 type Request interface {
 	// try answers the request or logs an entry for it, and returns nil;
@@ -109,7 +109,9 @@ type Read struct {
 	// ForEdit says that At or Since is the base of an edit. If it is held only in compact form, the document decodes it, as it must for that edit.
 	// Other readers decode it apart, so that no edit waits for them.
 	ForEdit bool
-	Bare    bool // only the version is wanted, so the Reading has no Text
+	// Conflicts says that the reader will list some, or find one. The document decodes their details if it must, since a settlement is likely to follow.
+	Conflicts bool
+	Bare      bool // only the version is wanted, so the Reading has no Text
 	// Checked waits, unless At is set, until what raced with formatting has been listed. A cut-off site does not wait.
 	Checked bool
 	// Plain says that the words themselves are wanted, which may never be older than some that were borrowed.
@@ -200,6 +202,8 @@ type Answer struct {
 	Holds      *pool.HoldList
 	Erased     []string // see ErasedWithHolds
 	Budget     *pool.BudgetUse
+	CapUse     *pool.CapUse
+	IsClosed   bool
 }
 
 // Reading is a document at one moment. It may be used on any goroutine.

@@ -86,6 +86,8 @@ type Config struct {
 
 	// RefiledIn gives the matter of a document that has been refiled, and otherwise "". It must be quick, and may be nil.
 	RefiledIn func(doc string) string
+	// RatesAt gives a model's price at a time. It too must be quick, and may be nil.
+	RatesAt func(model string, unixMS int64) pool.Rates
 
 	LoggedPayloads func() map[chunk.ID]bool // as for history.Config
 	Saved          func() mesh.Vector       // the entries that the checkpoint on the disk has applied
@@ -124,15 +126,16 @@ type Service struct {
 	lastDetails  lastDetails
 	out          Output
 
-	submitted  []*call
-	waiting    []*call // to be tried again, oldest first
-	logged     []*call // waiting for their entries, oldest first
-	changed    bool    // something has changed that a waiting call may have waited for
-	woken      bool    // something has come that one did wait for
-	serving    bool
-	couldWrite bool
-	unpaid     []pool.Request // of the waiting calls
-	steerSoon  bool
+	submitted   []*call
+	waiting     []*call // to be tried again, oldest first
+	logged      []*call // waiting for their entries, oldest first
+	changed     bool    // something has changed that a waiting call may have waited for
+	woken       bool    // something has come that one did wait for
+	serving     bool
+	couldWrite  bool
+	unpaid      []pool.Request // of the waiting calls
+	steerSoon   bool
+	heardOfCaps bool // since the last steer
 
 	converting  map[string]bool // the documents that have a conversion among the calls
 	raceChecks  []*raceCheck
@@ -170,6 +173,7 @@ type call struct {
 
 	planning planning          // of an edit
 	inquiry  *document.Inquiry // of an edit that came while its text was being merged
+	draft    *draft            // that the inquiry makes
 }
 
 var (

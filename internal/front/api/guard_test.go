@@ -153,6 +153,12 @@ var endpoints = []endpoint{
 	{"GET /v1/pool/usage", "", "", "ream"},
 	{"GET /v1/pool/limit", "", "", "ream"},
 	{"PUT /v1/pool/limit", "", `{"limit":5000}`, "m"},
+	{"GET /v1/pool/caps", "", "", "ream"},
+	{"GET /v1/pool/caps/{id}", "", "", "ream"},
+	{"PUT /v1/pool/caps/{id}", "", `{"limit":5000}`, "m"},
+	{"GET /v1/pool/prices", "", "", "ream"},
+	{"GET /v1/pool/prices/{model}", "", "", "ream"},
+	{"PUT /v1/pool/prices/{model}", "", `{"prices":[]}`, "m"},
 	{"GET /v1/matters", "", "", "ream"},
 	{"GET /v1/matters/{id}", "", "", "ream"},
 	{"PUT /v1/matters/{id}", "", `{"title":"Sale"}`, "m"},
@@ -179,10 +185,10 @@ var endpoints = []endpoint{
 	{"POST /v1/admin/reopen", "", `{"restores":["R"]}`, "m"},
 	{"POST /v1/admin/format", "", `{"format":12}`, "m"},
 	{"POST /v1/admin/drain", "", `{"drain":true}`, "m"},
-	{"GET /v1/admin/backup", "", "", "m"},
+	{"GET /v1/admin/backup", "", "", "mb"},
 	{"POST /v1/admin/restore/{doc}/edits", "", `{"id":"$ID:40","base":"v1","author":"alice","patches":[{"at":0}]}`, "m"},
 	{"PUT /v1/admin/restore/{doc}/versions/{name}/text", "?author=alice", "", "m"},
-	{"GET /v1/admin/disk", "", "", "m"},
+	{"GET /v1/admin/disk", "", "", "mb"},
 	{"POST /v1/admin/revocations", "", `{"name":"nobody"}`, "m"},
 	{"GET /v1/admin/revocations", "", "", "m"},
 	{"GET /v1/admin/credentials", "", "", "m"},
@@ -201,6 +207,7 @@ var mcpHeaders = []string{"Content-Type: application/json", "Accept: application
 
 func fill(pattern, body, name, cost string) (request, filled string) {
 	pattern = strings.Replace(pattern, "/conflicts/{id}", "/conflicts/0123456789abcdef", 1)
+	pattern = strings.Replace(pattern, "/caps/{id}", "/caps/agent:nobody", 1)
 	pattern = strings.Replace(pattern, "/{name}/text", "/restored/text", 1) // The other name is taken.
 	return pathParameter.ReplaceAllString(pattern, "contract"), strings.NewReplacer("$ID", name, "$COST", cost).Replace(body)
 }
