@@ -69,7 +69,7 @@ func (s *Service) attach(n *node.Runtime) {
 	s.Word = word.New(n, work, s.Docs, s.Past)
 	s.Sheets = sheets.New(n, work, s.Docs, s.Reviews, s.Past, s.Word)
 	s.Admin = admin.New(n, s.Tokens)
-	s.Search = search.New(n, work, s.Word.ToCheck)
+	s.Search = search.New(n, s.Word.ToCheck)
 }
 
 // Metrics are those of the node and of the parts.

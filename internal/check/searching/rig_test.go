@@ -1,15 +1,21 @@
 package searching
 
 import (
+	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io/fs"
 	"net/http"
 	"net/url"
+	"path/filepath"
 	"strings"
 	"testing"
 
+	"quillmesh.dev/quillmesh/internal/check/residue"
 	"quillmesh.dev/quillmesh/internal/lab"
 	"quillmesh.dev/quillmesh/internal/lab/labtest"
+	"quillmesh.dev/quillmesh/internal/node/index"
 )
 
 type rig struct {
@@ -116,4 +122,11 @@ func (r *rig) awaitIndexed(n *lab.Node) {
 		r.get(n, r.Admin, "/v1/docs?fresh=true&limit=1000", &list)
 		return !list.Partial
 	})
+}
+
+// keeps reports whether any of a node's index files has a word's hash, alive or not. It may say so wrongly while the files change.
+func keeps(n *lab.Node, word string) bool {
+	term := binary.BigEndian.AppendUint64(nil, uint64(index.TermOf([]byte(word))))[2:]
+	found, err := residue.Search(filepath.Join(n.Data, index.Folder), string(term), 1)
+	return err != nil && !errors.Is(err, fs.ErrNotExist) || len(found) > 0
 }

@@ -15,7 +15,6 @@ import (
 	"golang.org/x/text/cases"
 	"golang.org/x/text/unicode/norm"
 
-	"quillmesh.dev/quillmesh/internal/check/residue"
 	"quillmesh.dev/quillmesh/internal/identity/auth"
 	"quillmesh.dev/quillmesh/internal/lab"
 	"quillmesh.dev/quillmesh/internal/lab/labtest"
@@ -217,12 +216,7 @@ func TestLabelsOddDocumentsBadQueriesAndErasing(t *testing.T) {
 		t.Errorf("clause %q is found as %+v", numbered.Label, found)
 	}
 
-	term := index.TermOf([]byte("xylophone"))
-	hasTerm := func() bool {
-		found, err := residue.Search(filepath.Join(n.Data, index.Folder), string([]byte{byte(term >> 40), byte(term >> 32), byte(term >> 24), byte(term >> 16), byte(term >> 8), byte(term)}), 1)
-		return err != nil || len(found) > 0
-	}
-	if r.must(n.Stop()); !hasTerm() {
+	if r.must(n.Stop()); !keeps(n, "xylophone") {
 		t.Fatal("the index's files do not have the word to begin with")
 	}
 	r.ok(r.Nodes[1], "", "DELETE /v1/docs/lease", "")
@@ -231,7 +225,7 @@ func TestLabelsOddDocumentsBadQueriesAndErasing(t *testing.T) {
 	if found := r.search(n, "", "xylophone", ""); len(found) > 0 {
 		t.Errorf("an erased document is found: %+v", found)
 	}
-	r.Eventually("the erased word has left the index's files", func() bool { return !hasTerm() })
+	r.Eventually("the erased word has left the index's files", func() bool { return !keeps(n, "xylophone") })
 }
 
 // A shard keeps only so many documents waiting in memory.

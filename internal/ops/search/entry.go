@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"math"
 	"slices"
 
 	"quillmesh.dev/quillmesh/internal/core/change"
@@ -111,13 +112,8 @@ func awaitedIn(thread *review.Comment) map[string]bool {
 }
 
 func (o *Ops) unsettledIn(ctx context.Context, doc string, r *replica.Reading) (conflicts, toCheck int, _ error) {
-	err := o.work.WithConflicts(ctx, r.Text, func() {
-		for range r.Text.Conflicts(r.At, 0) {
-			conflicts++
-		}
-	})
-	if err != nil || r.Open().HasOnlyWords() {
-		return conflicts, 0, err
+	if conflicts = r.Text.CountConflicts(r.At, math.MaxInt); r.Open().HasOnlyWords() {
+		return conflicts, 0, nil
 	}
 	items, err := o.toCheck(ctx, doc, indexOwner, r)
 	if problem.Has(err, problem.TooLarge) { // Nobody can list them at this node, and its words must still be found.

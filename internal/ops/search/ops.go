@@ -16,7 +16,6 @@ import (
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/node/index"
 	"quillmesh.dev/quillmesh/internal/ops/dispatch"
-	"quillmesh.dev/quillmesh/internal/ops/heavy"
 	"quillmesh.dev/quillmesh/internal/slots"
 )
 
@@ -40,7 +39,6 @@ type ToCheck func(ctx context.Context, doc, caller string, r *replica.Reading) (
 // Ops is safe for concurrent use.
 type Ops struct {
 	node     *node.Runtime
-	work     *heavy.Work
 	toCheck  ToCheck
 	searches *slots.PerCaller
 
@@ -55,8 +53,8 @@ type Ops struct {
 const searchesAtOnce = 2
 
 // New attaches the part to a node that is starting. The caller must run KeepIndexing.
-func New(n *node.Runtime, work *heavy.Work, toCheck ToCheck) *Ops {
-	o := &Ops{node: n, work: work, toCheck: toCheck, searches: slots.NewPerCaller(searchesAtOnce), index: n.NewIndex(), loaded: make(chan struct{})}
+func New(n *node.Runtime, toCheck ToCheck) *Ops {
+	o := &Ops{node: n, toCheck: toCheck, searches: slots.NewPerCaller(searchesAtOnce), index: n.NewIndex(), loaded: make(chan struct{})}
 	o.indexed = prometheus.NewCounter(prometheus.CounterOpts{Name: "quillmesh_search_indexed_total", Help: "Times that a document has been read for the index of words."})
 	for shard := range o.shards {
 		o.shards[shard].shard, o.shards[shard].reading = mesh.Shard(shard), make(chan struct{}, 1)
