@@ -110,11 +110,11 @@ func (o *Ops) isAsked() bool {
 
 // share is the part of one core that indexing may take. Pebble's compactions take about as much again.
 func (x *indexer) share() float64 {
-	switch cores := float64(runtime.GOMAXPROCS(0)); {
+	switch {
 	case x.node.Load() == document.Quiet:
-		return min(max(cores/8, 0.25), 1)
+		return min(max(float64(runtime.GOMAXPROCS(0))/8, 0.25), 1)
 	case x.isAsked():
-		return min(max(cores/64, 0.05), 0.25)
+		return 0.04 // A node has about one core's work at Peak, and may lose a twentieth.
 	}
 	return 0.005
 }
