@@ -36,6 +36,7 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 - [Old versions stay on the disk](shelved-versions.md): when memory is short they lie in chunks of the image, and the contract's window is kept.
 - [Conflicts' details on the disk](details-on-disk.md): when memory is short they are only in the cold history. Why that does not help one large document.
 - [What comes back from the disk pushes no text out](stopovers.md): why a crowd of old bases stopped a node, and when the history's index reads versions.
+- [A busy text stays whole while memory is plentiful](busy-texts-stay-whole.md): why CPU rose as texts aged.
 - [Closed days of the pool's draws stay on the disk](closed-days-on-disk.md): a late op reads its day again.
 - [One busy document](one-busy-document.md): jobs that follow one another and answer for the text, an index on several cores, and the hot clause that is now the limit.
 - [Lighter scenes and quicker images](lighter-images.md): a seventh off Peak's heap, and a fifth off the engine's time.
@@ -170,6 +171,7 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 - [A load that can be believed](bench-load.md): open loop, with a record of every edit.
 - [Work that grew with the documents](grows-with-changes.md): checkpoints, erasures and the sweep now grow with the changes.
 - [Placing shards by their work](placing-by-work.md): why the first node filled first, a band of a tenth, and a handicap for slow machines.
+- [A busy or slow cluster comes to rest](settling.md): moves in rounds that grow rarer, and limits that stretch while all are slow.
 - [One writer for the watchers](one-writer.md): the feed writes for those who keep up, below TLS and without waiting; a pause of 4 ms.
 - [A busy node's feeds go in rounds](rounds.md): one goroutine for 256 small feeds, where each woke three times for an event.
 - [Overload with retries](overload-with-retries.md): refusals took the cores, and a flood passed for a stall.
