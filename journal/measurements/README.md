@@ -72,6 +72,7 @@ Each is a record of one build. The fixes that it led to stand, but its figures a
 - [The crew, the store and the links](check-of-the-crew-and-the-store.md): a scrub of many documents that would have taken an hour, and a stall that passed for a flood.
 - [Redlines and six late fixes](check-of-redlines-and-late-fixes.md): the same changes as before, and a stall that can still pass for a flood.
 - [Matters](check-of-matters.md): no leak, but lists that timed out, and charges under the wrong matter.
+- [Caps and bills](check-of-caps.md): no cap passed under 80 faults, but days on the disk that counted as empty, and a bill for the wrong month.
 - [Old versions on the disk](check-of-shelved-versions.md): chunks used before their commit, a crowd of old bases, and what grows.
 - [Sieves, drafts and rounds](check-of-sieves-and-rounds.md): no wrong answer, and a load that ran out of descriptors.
 - [Day, Peak and overload in 0.4](day-and-peak-in-0.4.md): what the last changes gained, the profiles, and where each missed aim is explained.
