@@ -4,21 +4,13 @@ import (
 	"context"
 	"net/http"
 	"net/url"
-	"time"
 
 	"quillmesh.dev/quillmesh/client/rest"
 )
 
-// Cap bounds a day's tokens for "agent:NAME" or "matter:ID". "agent:*" is for each agent that has no cap of its own.
-type Cap struct {
-	ID       string    `json:"id"`
-	Limit    *int64    `json:"limit"` // nil if it is not set
-	Day      time.Time `json:"day"`
-	Used     int64     `json:"used"`              // spent or held on that day
-	Conflict bool      `json:"conflict,omitzero"` // changes have raced, and this is the lowest of them until the next
-}
-
 type (
+	// Cap bounds a day's tokens for "agent:NAME" or "matter:ID". "agent:*" is for each agent that has no cap of its own.
+	Cap = rest.ListedCap
 	// Price is whole millionths of the firm's currency for a million tokens of each kind, from some time on.
 	Price = rest.Price
 	// ModelPrices are all of one model's.
@@ -38,11 +30,7 @@ func (c *Client) Cap(ctx context.Context, id string) (found Cap, etag ETag, err 
 
 // Caps lists all that are set.
 func (c *Client) Caps(ctx context.Context) (Page[Cap], error) {
-	type answer struct {
-		rest.CapsAnswer
-		Caps []Cap `json:"caps"`
-	}
-	return allPages(ctx, c, capsPath, fresh(), func(page answer) ([]Cap, string, bool) { return page.Caps, page.Next, page.Stale })
+	return allPages(ctx, c, capsPath, fresh(), func(page rest.CapsAnswer) ([]Cap, string, bool) { return page.Caps, page.Next, page.Stale })
 }
 
 // SetCap needs an administrator, and returns the sites that do not have the change yet. A limit of 0 pauses, and nil removes the cap.

@@ -23,6 +23,7 @@ var described = []struct {
 	{Ack{}, []any{rest.AckAnswer{}}},
 	{Addition{}, []any{rest.StructureRequest{}}},
 	{Amendment{}, []any{rest.AmendRequest{}}},
+	{Bill{}, []any{rest.SpendAnswer{}}},
 	{Budget{}, []any{rest.BudgetAnswer{}}},
 	{CaughtUp{}, []any{rest.CatchUpAnswer{}}},
 	{Checking{}, []any{rest.StructureRequest{}}},

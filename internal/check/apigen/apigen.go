@@ -96,6 +96,16 @@ func nameOf(reference *jsonschema.Schema) string {
 }
 
 // isMap is for an object whose keys are data, and whose values all have one schema.
+// withoutNull gives the type that a schema allows beside null, or nil if it allows no null.
+func withoutNull(schema *jsonschema.Schema) *jsonschema.Schema {
+	if len(schema.Types) == 0 {
+		return nil
+	}
+	plain := *schema
+	plain.Type, plain.Types = schema.Types[0], nil
+	return &plain
+}
+
 func isMap(schema *jsonschema.Schema) bool {
 	return schema.Type == "object" && schema.Properties == nil && schema.AdditionalProperties != nil
 }

@@ -61,6 +61,8 @@ func (order keyOrder) goType(schema *jsonschema.Schema, at jsontext.Pointer) str
 	switch {
 	case schema.Ref != "":
 		return nameOf(schema)
+	case withoutNull(schema) != nil:
+		return "*" + order.goType(withoutNull(schema), at)
 	case schema.Items != nil:
 		return "[]" + order.goType(schema.Items, at+"/items")
 	case schema.Properties != nil:

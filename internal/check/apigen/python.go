@@ -111,6 +111,8 @@ func (m *pythonModule) typeOf(schema *jsonschema.Schema, name string) string {
 		return "None"
 	case schema.Ref != "":
 		return m.declare(nameOf(schema), m.schemas[nameOf(schema)])
+	case withoutNull(schema) != nil:
+		return m.typeOf(withoutNull(schema), name) + " | None"
 	case schema.Items != nil:
 		return "list[" + m.typeOf(schema.Items, name) + "]"
 	case schema.Properties != nil:

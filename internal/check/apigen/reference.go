@@ -105,5 +105,5 @@ func describeType(schema *jsonschema.Schema) string {
 	case schema.Format == "date-time":
 		return "time"
 	}
-	return cmp.Or(schema.Type, "any")
+	return cmp.Or(schema.Type, strings.Join(schema.Types, " or "), "any")
 }

@@ -41,6 +41,8 @@ func typescriptType(schema *jsonschema.Schema, indent string) string {
 	switch {
 	case schema.Ref != "":
 		return nameOf(schema)
+	case withoutNull(schema) != nil:
+		return typescriptType(withoutNull(schema), indent) + " | null"
 	case schema.Items != nil:
 		return typescriptType(schema.Items, indent) + "[]"
 	case schema.Properties != nil:

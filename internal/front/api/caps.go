@@ -19,12 +19,12 @@ import (
 )
 
 type capRequest struct {
-	Limit *int64 `json:"limit" jsonschema:"tokens a day; 0 pauses, and null removes the cap"`
+	Limit *int64 `json:"limit" null:"counts" jsonschema:"tokens a day; 0 pauses, and null removes the cap"`
 }
 
 type listedCap struct {
 	ID       string    `json:"id" jsonschema:"agent:NAME, matter:ID, or agent:* for each agent with no cap of its own"`
-	Limit    *int64    `json:"limit" jsonschema:"null if there is none"`
+	Limit    *int64    `json:"limit" null:"counts" jsonschema:"null if there is none"`
 	Day      time.Time `json:"day,omitzero"`
 	Used     int64     `json:"used" jsonschema:"what is spent or held today; for agent:*, by the agent under it that has used most"`
 	Conflict bool      `json:"conflict,omitzero" jsonschema:"changes have raced, and this is the lowest of them until the next"`

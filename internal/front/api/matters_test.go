@@ -305,7 +305,7 @@ func TestTheLargestTeamFitsAndSlipsAreRefused(t *testing.T) {
 			t.Errorf("%s has %.200s", n, read.body)
 		}
 	}
-	for _, query := range []string{"matter=", "matter=Acme", "month=2027-01"} {
+	for _, query := range []string{"matter=", "matter=Acme", "month=2027-13"} {
 		f.definitely(f.Nodes[0], f.admin, "GET /v1/pool/spend?"+query, "", 400)
 	}
 }

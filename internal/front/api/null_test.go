@@ -96,7 +96,7 @@ func TestNullIsAbsentOnEveryRoute(t *testing.T) {
 				t.Fatalf("%s: %v", e.pattern, err)
 			}
 			for path, pair := range variants(body, reflect.TypeOf(route.request), fields) {
-				if route.id == "setBudget" && path == "limit" { // The contract gives that a meaning: no cap.
+				if (route.id == "setBudget" || route.id == "setCap") && path == "limit" { // The contract gives that a meaning: no cap.
 					continue
 				}
 				t.Run(route.id+"/"+path, func(t *testing.T) { wantSameAnswers(t, request+e.queryOf("a"), pair, strings.Clone) })

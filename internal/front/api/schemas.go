@@ -65,7 +65,7 @@ func (s schemas) of(example any) *jsonschema.Schema {
 	return s.refer(reflect.TypeOf(example), schema)
 }
 
-// refer also allows unknown fields, which both sides must ignore, and drops the null that we never send.
+// refer also allows unknown fields, which both sides must ignore, and drops the null that we never send, but in a field tagged null:"counts".
 func (s schemas) refer(t reflect.Type, schema *jsonschema.Schema) *jsonschema.Schema {
 	isPointer := t.Kind() == reflect.Pointer
 	for t.Kind() == reflect.Pointer {
@@ -94,7 +94,10 @@ func (s schemas) refer(t reflect.Type, schema *jsonschema.Schema) *jsonschema.Sc
 	for _, field := range reflect.VisibleFields(t) {
 		tag, _, _ := strings.Cut(field.Tag.Get("json"), ",")
 		if name := cmp.Or(tag, field.Name); schema.Properties[name] != nil {
-			schema.Properties[name] = s.refer(field.Type, schema.Properties[name])
+			property := s.refer(field.Type, schema.Properties[name])
+			if schema.Properties[name] = property; field.Tag.Get("null") == "counts" {
+				property.Type, property.Types = "", []string{property.Type, "null"}
+			}
 		}
 	}
 	if t.Name() == "" {

@@ -121,7 +121,7 @@ export type Filing = rest.FilingAnswer;
 
 export type Waiting = rest.WaitingAnswer;
 
-export type Cap = Omit<rest.ListedCap, "limit"> & { limit: number | null };
+export type Cap = rest.ListedCap;
 
 export type Price = rest.Price;
 
