@@ -106,7 +106,7 @@ type BudgetLimits struct {
 
 type CapAnswer struct {
 	ID       string    `json:"id"`    // agent:NAME, matter:ID, or agent:* for each agent with no cap of its own
-	Limit    int64     `json:"limit"` // null if there is none
+	Limit    *int64    `json:"limit"` // null if there is none
 	Day      time.Time `json:"day,omitzero"`
 	Used     int64     `json:"used"`              // what is spent or held today; for agent:*, by the agent under it that has used most
 	Conflict bool      `json:"conflict,omitzero"` // changes have raced, and this is the lowest of them until the next
@@ -114,7 +114,7 @@ type CapAnswer struct {
 }
 
 type CapRequest struct {
-	Limit int64 `json:"limit"` // tokens a day; 0 pauses, and null removes the cap
+	Limit *int64 `json:"limit"` // tokens a day; 0 pauses, and null removes the cap
 }
 
 type CapsAnswer struct {
@@ -557,7 +557,7 @@ type ListView struct {
 
 type ListedCap struct {
 	ID       string    `json:"id"`    // agent:NAME, matter:ID, or agent:* for each agent with no cap of its own
-	Limit    int64     `json:"limit"` // null if there is none
+	Limit    *int64    `json:"limit"` // null if there is none
 	Day      time.Time `json:"day,omitzero"`
 	Used     int64     `json:"used"`              // what is spent or held today; for agent:*, by the agent under it that has used most
 	Conflict bool      `json:"conflict,omitzero"` // changes have raced, and this is the lowest of them until the next

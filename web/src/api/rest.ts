@@ -140,7 +140,7 @@ export interface CapAnswer {
   /** agent:NAME, matter:ID, or agent:* for each agent with no cap of its own */
   id: string;
   /** null if there is none */
-  limit: number;
+  limit: number | null;
   stale: boolean;
   /** what is spent or held today; for agent:*, by the agent under it that has used most */
   used: number;
@@ -148,7 +148,7 @@ export interface CapAnswer {
 
 export interface CapRequest {
   /** tokens a day; 0 pauses, and null removes the cap */
-  limit: number;
+  limit: number | null;
 }
 
 export interface CapsAnswer {
@@ -724,7 +724,7 @@ export interface ListedCap {
   /** agent:NAME, matter:ID, or agent:* for each agent with no cap of its own */
   id: string;
   /** null if there is none */
-  limit: number;
+  limit: number | null;
   /** what is spent or held today; for agent:*, by the agent under it that has used most */
   used: number;
 }

@@ -130,20 +130,20 @@ CapAnswer = TypedDict("CapAnswer", {
     "conflict": NotRequired[bool],
     "day": NotRequired[str],
     "id": str,
-    "limit": int,
+    "limit": int | None,
     "stale": bool,
     "used": int,
 })
 
 CapRequest = TypedDict("CapRequest", {
-    "limit": int,
+    "limit": int | None,
 })
 
 ListedCap = TypedDict("ListedCap", {
     "conflict": NotRequired[bool],
     "day": NotRequired[str],
     "id": str,
-    "limit": int,
+    "limit": int | None,
     "used": int,
 })
 
