@@ -1,6 +1,6 @@
 # Overload with clients that retry
 
-Status: in the product. Not yet timed on a quiet machine.
+Status: in the product. [Later runs](../measurements/day-and-peak-in-0.4.md#overload-with-retries) kept less.
 
 ## The problem
 

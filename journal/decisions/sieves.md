@@ -27,7 +27,7 @@ It serves the newest version, and words of 11 bytes or more. A quotation on an o
 | sieves that use their columns again | 655, 655, 682, 683, 715 | 72.9 |
 
 **A node gains much less than that.** Its searches are also in 200 small documents, and more of its leaves have changed since the last search. Filling columns is 2.4 to 3% of a node, which is as much as building the summaries.
-[Day's figures](../measurements/day-and-peak-in-0.4.md) have the share before and after.
+[Under Day](../measurements/day-and-peak-in-0.4.md), searches and quotations fell only from 14-16% of a node to 13-14%, and its cores did not move.
 
 ## What failed
 
