@@ -65,10 +65,10 @@ The next step is to skip that in a document with no numbered list, or to share t
 | twice that result, with retries | 21,700; 21,900; 24,100 | 148; 144; 148 | 142; 115; 112 |
 | five times, with retries | 15,100; 14,100; 14,100 | 103; 93; 87 | 98; 86; 72 |
 
-**The first row is no true ceiling,** as the second shows. The first and third ran beside the other two clusters, and the second mostly after those had ended, which may explain the gap. Against the best rate seen, the third row keeps 59 to 70%.
+**The first row is no true ceiling,** as the second shows. The first and third ran beside the other two clusters, and the second mostly after those had ended, which may explain the gap. Against the second row, the third keeps 59 to 70%.
 On crowded cores, a cluster that had carried 15,700 kept 70% of that at twice, and 67% at five times. So 90% is not shown, and is probably missed on full cores.
 
-Every edit got an answer, and the light writers had 94 to 100% of theirs taken. In one of the runs at twice, and in the crowded one, the load took a node for silent, and gave up 1,471 and 2,453 attempts there.
+Every edit got an answer, and the light writers had 94 to 100% of theirs taken. In one of the runs at twice, and in the crowded one, 1,471 and 2,453 attempts timed out. The load had taken a node for silent in both, and so probably cut those off itself.
 At five times, reading and answering batches was 28% of a node, in one profile. [Reading the first attempt of a refused edit](../decisions/overload-with-retries.md#what-failed-and-what-is-left) thus bounds what a full core can keep at about 80%.
 
 ## The other aims for one document
