@@ -161,3 +161,20 @@ func TestShelvedDetailsGiveTheSameAnswers(t *testing.T) {
 		t.Errorf("the text lacked its details only %d times", lacked)
 	}
 }
+
+// A decoding takes up to a second, and the loop has other documents to serve.
+func TestASettlementFromAnotherSiteHasAJobDecodeTheDetails(t *testing.T) {
+	t.Parallel()
+	r := newRivalRig(t, 1<<30, wire.NewestFormat)
+	r.keepFor(time.Millisecond)
+	r.rounds(6)
+	d, c := r.Get("lease"), slices.Collect(r.plain.Freeze().Conflicts(r.plain.Version(), 0))[0]
+	e := r.edit("lease", "judge:1", text.Patch{At: c.From, Delete: c.To - c.From, Insert: "agreed"})
+	e.Settles, r.tuning.InlineTime = &text.Settlement{ID: c.ID, From: c.From, To: c.To}, time.Hour
+	r.add(e)
+	if r.MergeInline(); !d.text.LacksDetails() {
+		t.Error("the details were in memory, or were decoded on the loop")
+	}
+	r.settle()
+	r.checkConflicts()
+}

@@ -499,6 +499,23 @@ func TestStaleSiteLogsNoEditOrHoldForADocumentThatMayBeErased(t *testing.T) {
 	}
 }
 
+// Otherwise each reader would decode them apart, and an open page lists again and again.
+func TestADocumentBringsBackTheDetailsOfConflictsOnlyForTheirReader(t *testing.T) {
+	r := newRig(t, 1<<30)
+	r.insert("w:1", "a")
+	d := r.state.Docs.Get("lease")
+	shelved, _ := r.state.Docs.Text(d, d.Version())
+	shelved.ShelveDetails()
+	shelved.Freeze().Encode() // as for an image
+	document.Tidy(shelved)
+	for _, conflicts := range []bool{false, true} {
+		got := textOf(r.ask(&Read{Doc: "lease", Conflicts: conflicts}))
+		if now, _ := r.state.Docs.Text(d, d.Version()); got != "a" || now.LacksDetails() == conflicts {
+			t.Errorf("a read with Conflicts %v gave %q, and the text lacks the details: %v", conflicts, got, now.LacksDetails())
+		}
+	}
+}
+
 // Each reader once decoded it alone, with no deadline, so a dozen of them took over five seconds.
 func TestAVersionInCompactFormIsDecodedOnceForAllItsReaders(t *testing.T) {
 	r := newRig(t, 1<<30)
