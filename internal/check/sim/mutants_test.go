@@ -265,7 +265,7 @@ var mutants = []mutant{
 	one("listing-from-a-listing-donor", "core/checkpoint/lister.go", "if l.writer.state.Docs.Listing() {", "if false {"),
 	one("listing-from-an-old-donor", "core/checkpoint/lister.go", "!l.writer.saved.Includes(pb.Vector(m.Since))", "false"),
 	one("listing-takes-uncommitted", "core/checkpoint/lister.go", "if slices.ContainsFunc(m.Documents, isEarly) {", "if isEarly == nil {"),
-	one("listing-without-the-third", "core/checkpoint/receiver.go", "!textsMayWait && in.message.Partial", "false"),
+	one("listing-without-the-third", "core/checkpoint/receiver.go", "!textsMayWait && lacksRecords(in.message)", "false"),
 
 	// Documents that are applied apart, and copied after their snapshot.
 	one("install-without-texts", "core/checkpoint/receiver.go", "!textsMayWait {", "!textsMayWait && false {"),
@@ -408,7 +408,7 @@ var mutants = []mutant{
 	one("adopted-records-have-no-rows", "core/document/adopt.go", "a.rows[doc.Name], rowsOf(doc.Document))", "a.rows[doc.Name], nil)"),
 	one("changes-being-saved-are-passed", "core/document/list_index.go", "if !d.isDirty && !d.erased {", "if false {"),
 	one("changes-are-read-while-listing", "core/service/changes.go", "if s.state.Docs.Listing() && !q.Now {", "if false {"),
-	one("erasure-has-no-position", "core/document/save.go", "Tombstone: buried.proto()", "Tombstone: tombstone{touched: buried.touched}.proto()"),
+	one("erasure-has-no-position", "core/document/changed_since.go", "Tombstone: buried.proto()", "Tombstone: tombstone{touched: buried.touched}.proto()"),
 	one("cap-figures-before-commit", "core/pool/allowances.go", " || a.applied.joinings[a.self.Site] != (joining{m.round, a.self.Site})", ""),
 	one("cap-figures-omit-allowances", "core/pool/allowances.go", "bounds[on] = max(bounds[on], al.top)", "_ = on"),
 	one("cap-takes-any-round", "core/pool/allowances.go", "\tif note.round != a.joined.round {\n\t\treturn\n\t}\n\tfor _, line := range note.lines {\n\t\tif al", "\tif a.joined.round == 0 {\n\t\treturn\n\t}\n\tfor _, line := range note.lines {\n\t\tif al"),
