@@ -1,6 +1,7 @@
 package node
 
 import (
+	"os"
 	"path/filepath"
 
 	"quillmesh.dev/quillmesh/internal/core/document"
@@ -15,6 +16,9 @@ import (
 func (n *Runtime) NewIndex() *index.Index {
 	return index.New(filepath.Join(n.config.Dir, index.Folder), n.config.Memory.Index())
 }
+
+// dropIndex is for a data directory that gets another store. A restore can erase documents, and leave no change to tell of it.
+func dropIndex(dir string) error { return os.RemoveAll(filepath.Join(dir, index.Folder)) }
 
 // Load is how much the node's clients have lately asked of it.
 func (n *Runtime) Load() document.Load { return n.batching.load() }

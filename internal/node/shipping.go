@@ -65,7 +65,7 @@ func RestoreShipped(ctx context.Context, dir string, from backup.Reader, plan *b
 		if err := unclaim(restored); err != nil {
 			return err
 		}
-		return markRestored(restored)
+		return markRestoredIn(dir)(restored)
 	})
 }
 

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"os"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
@@ -18,6 +20,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/index"
 	"quillmesh.dev/quillmesh/internal/node/store"
 )
 
@@ -32,6 +35,9 @@ func fill(ctx context.Context, dirs []string, count int) (err error) {
 			return failure
 		}
 		defer func() { err = errors.Join(err, s.Close()) }()
+		if err := os.RemoveAll(filepath.Join(dir, index.Folder)); err != nil { // No change tells it of these documents.
+			return err
+		}
 		disks = append(disks, s)
 	}
 	var numbers [mesh.Shards][]int32

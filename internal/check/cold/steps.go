@@ -26,7 +26,7 @@ type step struct {
 
 var steps = []step{
 	{"index", (*run).awaitIndex}, {"words", (*run).awaitWords}, {"start", (*run).start}, {"idle", (*run).idle}, {"open", (*run).open},
-	{"lists", (*run).lists}, {"erase", (*run).erase}, {"return", (*run).comeBack},
+	{"lists", (*run).lists}, {"text", (*run).findWords}, {"week", (*run).week}, {"erase", (*run).erase}, {"return", (*run).comeBack},
 }
 
 // Steps names those that a run can take, in their order.

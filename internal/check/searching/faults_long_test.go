@@ -151,6 +151,7 @@ func TestNoWholeAnswerIsWrongUnderFaults(t *testing.T) {
 	faults := []func(n *lab.Node){
 		func(n *lab.Node) { n.Kill() },
 		func(n *lab.Node) { r.must(r.Nodes[0].Stop()) }, // It hands its shards over.
+		func(n *lab.Node) { r.must(r.Nodes.PowerOff()) },
 		func(n *lab.Node) { r.Isolate(r.Site(n.Site), lab.Silent) },
 		func(n *lab.Node) { r.must(n.Stop(), putBack(n, "store")) },
 		func(n *lab.Node) { r.must(n.Stop(), os.RemoveAll(filepath.Join(n.Data, "store"))) },

@@ -7,6 +7,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/entry"
 	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/problem"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
@@ -27,6 +28,8 @@ const nowWithin = time.Second
 type ChangePage struct {
 	// IsAhead says that the asker has passed entries that this replica has yet to apply.
 	IsAhead bool
+	// Kept is set at a reset, if the present history has carried on from the asker's. It is the entries that they share.
+	Kept *mesh.Vector
 
 	changes *document.Changes
 	reset   bool
@@ -53,7 +56,7 @@ func (p *ChangePage) CursorKey() (key [2]uint64) {
 func (q *Changes) try(s *Service, c *call) *problem.Error {
 	log, query := s.config.Log, q.ChangeQuery
 	present := change.After(uint32(s.state.Timeline()), s.state.Applied())
-	asked, reset := document.Timeline(query.After.Timeline), false
+	asked, page := document.Timeline(query.After.Timeline), &ChangePage{secret: s.signer.secret}
 	switch {
 	case q.Now:
 		if !q.OwnSite && log.Heard() != 0 && s.now().Sub(c.arrived) < nowWithin && !s.sureFor(c) {
@@ -64,17 +67,18 @@ func (q *Changes) try(s *Service, c *call) *problem.Error {
 		kept, isEarlier := s.config.KeptOf(asked)
 		if isEarlier && log.Follows(s.state.Timeline(), asked) {
 			query.After = change.Place{Timeline: present.Timeline, Steps: query.After.Steps.Meet(change.After(0, kept).Steps)}
+			page.Kept = &kept
 		} else if s.sureFor(c) {
 			query.After = present // Its timeline has been given up.
 		} else {
 			return s.awaitNews(c, errUnsure) // This site may have yet to hear of it.
 		}
-		reset = true
+		page.reset = true
 	}
 	if s.state.Docs.Listing() && !q.Now {
 		return s.refuse(c, errListing)
 	}
-	page := &ChangePage{!present.Includes(query.After), s.state.Docs.Changes(query, s.config.Saved(), s.state), reset, s.signer.secret}
+	page.IsAhead, page.changes = !present.Includes(query.After), s.state.Docs.Changes(query, s.config.Saved(), s.state)
 	return s.answer(c, Answer{ChangePage: page})
 }
 

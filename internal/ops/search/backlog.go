@@ -14,6 +14,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/core/view"
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/node/loop"
 )
 
@@ -40,6 +41,7 @@ type backlog struct {
 	isBehind bool         // there were changes beyond Place when it last looked
 	isVoid   bool         // what the index has of the shard is of another history, and must go before anything is added
 	isSaved  bool         // the bookmark is in the index
+	isShort  bool         // the one that is there has less of a reach
 	looked   sighting     // when it last caught up
 	level    *loop.Host   // has applied all that Place has passed. Another's texts may be older, and no change would tell of the rest
 	erasures change.Place // how far it has looked for those alone, while it was behind
@@ -54,7 +56,35 @@ type bookmark struct {
 	// The documents that were there when the index was begun are found by name, since those of an earlier format have no changes.
 	IsListed    bool
 	ListedUntil string
-	Waiting     []string `json:",omitempty"` // only while it is saved
+	// Reach has every entry of Place's timeline that the index may show, since a text or a list is often newer than Place.
+	// HasStrayed means that it may show others too.
+	Reach      mesh.Vector
+	HasStrayed bool
+	Waiting    []string `json:",omitempty"` // only while it is saved
+}
+
+// outlasts reports whether the index shows nothing but some entries, which a new timeline has kept.
+func (m *bookmark) outlasts(kept *mesh.Vector) bool {
+	return kept != nil && !m.HasStrayed && kept.Includes(m.Reach) && change.After(m.Place.Timeline, *kept).Includes(m.Place)
+}
+
+// A source is the replica from which a shard's backlog and texts are read.
+type source struct {
+	*loop.Host
+	node *node.Runtime
+}
+
+// extendReach is called after something has been read, and before the index shows it. It reports whether the saved bookmark falls short.
+func (b *backlog) extendReach(from source) (isShort bool) {
+	status := from.node.OwnStatus(b.shard)
+	h, _ := from.node.Host(b.shard)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	reach, hasStrayed := b.Reach.Join(status.Committed), b.HasStrayed || h != from.Host || uint32(status.State.Timeline) != b.Place.Timeline
+	if reach != b.Reach || hasStrayed != b.HasStrayed {
+		b.Reach, b.HasStrayed, b.isSaved, b.isShort = reach, hasStrayed, false, true
+	}
+	return b.isShort
 }
 
 type waiter struct {
@@ -92,7 +122,7 @@ func (b *backlog) unsaved() []byte {
 		return nil
 	}
 	mark := b.bookmark
-	mark.Waiting, b.isSaved = slices.Collect(maps.Keys(b.waiting)), true
+	mark.Waiting, b.isSaved, b.isShort = slices.Collect(maps.Keys(b.waiting)), true, false
 	saved, _ := json.Marshal(mark) // It has nothing that JSON lacks.
 	return saved
 }
@@ -125,13 +155,14 @@ func (b *backlog) note(doc string, now time.Time, kinds change.Kinds) {
 }
 
 // refresh reads the shard's changes and names for as long as there is room for them, and counts those. It leaves an idle replica asleep.
-func (b *backlog) refresh(ctx context.Context, h *loop.Host, status replica.Status) (read int, err error) {
+func (b *backlog) refresh(ctx context.Context, from source) (read int, err error) {
 	select {
 	case b.reading <- struct{}{}:
 		defer func() { <-b.reading }()
 	case <-ctx.Done():
 		return 0, ctx.Err()
 	}
+	h, status := from.Host, from.node.OwnStatus(b.shard)
 	now := sighting{h, status.Committed, status.State.Timeline}
 	for more := true; more; {
 		mark, room, looked := b.progress()
@@ -148,7 +179,7 @@ func (b *backlog) refresh(ctx context.Context, h *loop.Host, status replica.Stat
 		read += max(n, 1)
 	}
 	if mark, room, _ := b.progress(); !mark.IsListed && room >= namesAtOnce*3/2 {
-		err = b.readNames(ctx, h, mark.ListedUntil)
+		err = b.readNames(ctx, from, mark.ListedUntil)
 	}
 	return read, err
 }
@@ -187,9 +218,11 @@ func (b *backlog) readChanges(ctx context.Context, h *loop.Host, mark bookmark, 
 	switch secret := a.ChangePage.CursorKey(); {
 	case isFirst:
 		b.beginAt(bookmark{Secret: secret})
-	case page.Reset || secret != mark.Secret: // No change tells of an edit that has been given up.
+	case page.Reset && !b.outlasts(a.ChangePage.Kept) || secret != mark.Secret: // No change tells of an edit that has been given up.
 		b.beginAt(bookmark{})
 		return 0, true, nil
+	case page.Reset: // as after two sites' machines have been restarted
+		b.erasures, b.isSaved = change.Place{}, false
 	}
 	for i, at := 0, time.Now(); i < len(page.Changes); i++ {
 		b.note(page.Changes[i].Doc, at, change.KindsOf(page.Changes[i].Kind))
@@ -203,11 +236,12 @@ func (b *backlog) readChanges(ctx context.Context, h *loop.Host, mark bookmark, 
 	return len(page.Changes), page.More, nil
 }
 
-func (b *backlog) readNames(ctx context.Context, h *loop.Host, after string) error {
-	a, err := h.Call(ctx, &replica.List{After: after, Limit: namesAtOnce})
+func (b *backlog) readNames(ctx context.Context, from source, after string) error {
+	a, err := from.Call(ctx, &replica.List{After: after, Limit: namesAtOnce})
 	if err != nil {
 		return err
 	}
+	b.extendReach(from)
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for _, b.ListedUntil = range a.Docs {
@@ -236,7 +270,7 @@ func (b *backlog) erasedAhead(ctx context.Context, h *loop.Host) (docs []string,
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if page.Reset {
-		b.isVoid, b.waiting = true, nil // The next refresh has room, and meets the reset itself.
+		b.level = nil // The next refresh then meets the reset itself, though it has no room.
 	}
 	if err != nil || page.Reset || b.Place.Timeline != after.Timeline {
 		return nil, false, err

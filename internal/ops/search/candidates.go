@@ -75,7 +75,7 @@ func (o *Ops) lackHere(ctx context.Context, shards placement.Set) (all lack, _ e
 	}
 	var mu sync.Mutex
 	_, err := node.EachHere(o.node, shards, func(shard mesh.Shard, h *loop.Host) (none struct{}, _ error) {
-		_, err := o.shards[shard].refresh(ctx, h, o.node.OwnStatus(shard))
+		_, err := o.shards[shard].refresh(ctx, source{h, o.node})
 		if node.Left(err) {
 			return none, err
 		}

@@ -97,10 +97,26 @@ func (x *indexer) close() {
 
 func (x *indexer) saveBookmarks() {
 	for shard := range x.shards {
-		if saved := x.shards[shard].unsaved(); saved != nil {
-			_ = x.index.SetBookmark(mesh.Shard(shard), saved) // The index keeps its own failure.
-		}
+		x.saveBookmark(&x.shards[shard])
 	}
+}
+
+func (x *indexer) saveBookmark(b *backlog) {
+	if saved := b.unsaved(); saved != nil {
+		_ = x.index.SetBookmark(b.shard, saved) // The index keeps its own failure.
+	}
+}
+
+// cover comes before each change to the index, so that after a crash too the bookmark reaches as far as the entries do.
+func (x *indexer) cover(b *backlog, h *loop.Host) {
+	if b.extendReach(source{h, x.node}) {
+		x.saveBookmark(b)
+	}
+}
+
+func (x *indexer) remove(b *backlog, h *loop.Host, doc string) error {
+	x.cover(b, h)
+	return x.index.Remove(doc)
 }
 
 func (o *Ops) isAsked() bool {
@@ -138,7 +154,7 @@ func (x *indexer) round() {
 	}
 	for r := range ranks {
 		for i, first := 0, x.firstShard[r]; i < mesh.Shards && (r == erasedRank || x.credit > 0); i++ {
-			if b := &x.shards[(first+i)%mesh.Shards]; hosts[b.shard] != nil && x.work(b, b.due(hosts[b.shard], r, time.Now(), rest)) {
+			if b := &x.shards[(first+i)%mesh.Shards]; hosts[b.shard] != nil && x.work(b, hosts[b.shard], b.due(hosts[b.shard], r, time.Now(), rest)) {
 				x.firstShard[r] = int(b.shard) + 1 // so that every shard gets its turn at the credit
 			}
 		}
@@ -176,27 +192,27 @@ func (x *indexer) hostOf(b *backlog, now time.Time) *loop.Host {
 func (x *indexer) look(b *backlog, h *loop.Host) (read int) {
 	ctx, cancel := context.WithTimeout(x.ctx, 5*time.Second)
 	defer cancel()
-	read, _ = b.refresh(ctx, h, x.node.OwnStatus(b.shard))
+	read, _ = b.refresh(ctx, source{h, x.node})
 	for more := true; more; {
 		var erased []string
 		erased, more, _ = b.erasedAhead(ctx, h)
 		for _, doc := range erased {
-			_ = x.index.Remove(doc)
+			_ = x.remove(b, h, doc)
 		}
 	}
 	return read
 }
 
 // work indexes some documents, as far as the credit goes, and reports whether it has spent any. An erasure needs none.
-func (x *indexer) work(b *backlog, tasks []task) (hasSpent bool) {
+func (x *indexer) work(b *backlog, h *loop.Host, tasks []task) (hasSpent bool) {
 	for _, t := range tasks {
 		switch {
 		case t.rank() == erasedRank:
-			b.finish(t, time.Now(), x.index.Remove(t.doc))
+			b.finish(t, time.Now(), x.remove(b, h, t.doc))
 		case x.credit <= 0 || !x.node.HasDiskToSpare() || x.ctx.Err() != nil:
 			return hasSpent
 		default:
-			err := problem.Surviving(func() error { return x.update(t.doc) })
+			err := problem.Surviving(func() error { return x.update(b, h, t.doc) })
 			b.finish(t, time.Now(), err)
 			hasSpent, x.hasWorkLeft = true, x.hasWorkLeft || err == nil && b.hasMore()
 		}
@@ -204,12 +220,12 @@ func (x *indexer) work(b *backlog, tasks []task) (hasSpent bool) {
 	return hasSpent
 }
 
-func (x *indexer) update(doc string) error {
+func (x *indexer) update(b *backlog, h *loop.Host, doc string) error {
 	ctx, cancel := context.WithTimeout(x.ctx, time.Minute)
 	defer cancel()
 	text, err := x.glance(ctx, doc)
 	if problem.Has(err, problem.NoSuchDocument) {
-		return x.index.Remove(doc)
+		return x.remove(b, h, doc)
 	} else if err != nil {
 		return err
 	}
@@ -220,5 +236,6 @@ func (x *indexer) update(doc string) error {
 		return err
 	}
 	x.indexed.Inc()
+	x.cover(b, h)
 	return x.index.Put(doc, e.terms, e.open.encode())
 }
