@@ -209,7 +209,9 @@ func TestLabelsOddDocumentsBadQueriesAndErasing(t *testing.T) {
 	if found := docsOf(r.search(n, "", "w7 w50099", "")); found != "dictionary" {
 		t.Errorf("a document with very many words is not found: %q", found)
 	}
-	var layout struct{ Paragraphs []struct{ Label, Text string } }
+	var layout struct {
+		Paragraphs []struct{ Label, Text string }
+	}
 	r.get(n, "", "/v1/docs/deal/structure", &layout)
 	numbered := slices.MaxFunc(layout.Paragraphs, func(a, b struct{ Label, Text string }) int { return len(a.Label) - len(b.Label) })
 	if found := r.search(n, "", `"`+strings.NewReplacer(`"`, "", "“", "", "”", "").Replace(numbered.Text)+`"`, ""); len(found) != 1 || found[0].Label != numbered.Label || numbered.Label == "" {
