@@ -23,9 +23,10 @@ func (n *Node) startShipping() {
 	}
 	n.shipper = backup.Start(*n.config.Backup, backup.Source{
 		Tap: n.disk.tap, Site: n.Site(), Node: n.Name(), Format: n.Format, Hosted: n.hostedParts, Full: n.fullParts(),
-		Pool:       backup.Pool{Limit: n.config.Cluster.PoolLimit, Period: n.config.Cluster.PoolPeriod},
-		Cluster:    func() uint64 { return n.directory.Layout().Table.ClusterID },
-		CannotRead: func() { signal(n.patrolNow) },
+		Pool:        backup.Pool{Limit: n.config.Cluster.PoolLimit, Period: n.config.Cluster.PoolPeriod},
+		Cluster:     func() uint64 { return n.directory.Layout().Table.ClusterID },
+		LastRestore: func() (string, bool) { known := n.policy.Complete(); return n.policy.LastRestore(), known },
+		CannotRead:  func() { signal(n.patrolNow) },
 	})
 }
 

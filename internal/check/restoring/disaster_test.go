@@ -58,14 +58,9 @@ func TestARestoreHasWhatTheCommandSaysWhateverCameBefore(t *testing.T) {
 		},
 		"two sites could not ship after a reboot": func(f firm, moreEdits func()) {
 			must(f, f.Nodes[1:].PowerOff())
-			for _, n := range f.Nodes[1:] {
-				defer func(flags []string) { n.Flags = flags }(n.Flags)
-				n.Flags = n.Flags[4:] // without the store and its key
-			}
-			f.start()
+			f.startWithoutShipping(f.Nodes[1:])
 			moreEdits()
-			since := time.Now()
-			f.Eventually("the first site to ship", func() bool { passed := time.Since(since); return f.age(f.Nodes[0]) < passed })
+			f.awaitShipped(f.Nodes[0])
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -84,5 +79,44 @@ func TestARestoreHasWhatTheCommandSaysWhateverCameBefore(t *testing.T) {
 			f.start()
 			t.Logf("it said %v before the loss, and %v are missing", lostAt.Sub(said), lostAt.Sub(f.judge(edits, said, lostAt.Add(time.Minute))))
 		})
+	}
+}
+
+// The time that a restore gave up had an override, whose views outrank any without one. One site has shipped nothing newer.
+func TestASecondRestoreTakesNothingFromTheTimeThatTheFirstGaveUp(t *testing.T) {
+	f := startFirm(t, t.TempDir(), lab.Config{})
+	f.write("deal", "The deal.")
+	f.awaitShipped()
+	at := time.Now()
+	must(t, f.Nodes[1:].PowerOff())
+	must(t, f.Nodes[1:].Wipe())
+	must(t, f.Nodes[1].Start())
+	f.Eventually("an override", func() bool { // One lapses in the shards that are not waiting yet.
+		_, _ = f.tryCommand("override", f.Nodes[2].Site, "--yes")
+		time.Sleep(time.Second)
+		return f.Nodes[1].Ready(t.Context())
+	})
+	f.write("deal", "Given up. ")
+	f.start()
+	f.awaitShipped()
+	f.destroyAndRestore("--at", at.Format(time.RFC3339Nano))
+	f.startWithoutShipping(f.Nodes[2:])
+	f.write("deal", "Since. ")
+	f.awaitShipped(f.Nodes[:2]...)
+
+	must(t, f.Nodes.PowerOff())
+	must(t, f.Nodes.Wipe())
+	for i, n := range f.Nodes {
+		if _, err := f.backups("restore", n.Data, "--site", n.Site); i < 2 {
+			must(t, err)
+		} else if err == nil || !strings.Contains(err.Error(), "on empty disks") {
+			t.Errorf("the site that has shipped nothing since gives %v", err)
+		}
+	}
+	f.start()
+	for _, n := range f.Nodes {
+		if got := f.ok(n, "GET /v1/docs/deal?fresh=true", "").Text; got != "Since. The deal." {
+			t.Errorf("%s has %q", n.Site, got)
+		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -18,6 +19,8 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/lab"
 	"quillmesh.dev/quillmesh/internal/lab/labtest"
+	"quillmesh.dev/quillmesh/internal/node/backup"
+	"quillmesh.dev/quillmesh/internal/node/backup/objects"
 	"quillmesh.dev/quillmesh/internal/node/backup/objects/objectstest"
 )
 
@@ -102,16 +105,37 @@ func (f firm) age(n *lab.Node) time.Duration {
 	return time.Duration(seconds * float64(time.Second))
 }
 
-// awaitShipped waits until the store has all that the running nodes have now.
-func (f firm) awaitShipped() {
+// awaitShipped waits until the store has all that the sites of some running nodes have now, or of all.
+// It asks the store, since a node repeats its metrics for a while.
+func (f firm) awaitShipped(nodes ...*lab.Node) {
 	f.Helper()
 	since := time.Now()
-	for _, n := range f.Nodes {
+	store, err := objects.Open(f.store, objectstest.Keys)
+	must(f, err)
+	if nodes == nil {
+		nodes = f.Nodes
+	}
+	for _, n := range nodes {
 		f.Eventually(n.Name+" to ship", func() bool {
-			passed := time.Since(since)
-			return n.PID() == 0 || f.age(n) < passed
+			var summary backup.Summary
+			if catalog, err := backup.Load(f.Context(), store, 0); err == nil {
+				summary, _ = catalog.Summarize() // It has each site's time, even if the cluster cannot be restored yet.
+			}
+			isShipped := func(s backup.SiteSummary) bool { return s.Name == n.Site && s.Lacks == 0 && s.Latest.After(since) }
+			time.Sleep(100 * time.Millisecond)
+			return n.PID() == 0 || slices.ContainsFunc(summary.Sites, isShipped)
 		})
 	}
+}
+
+// startWithoutShipping starts the nodes that are down, and some of them with no store for backups.
+func (f firm) startWithoutShipping(nodes lab.Group) {
+	f.Helper()
+	for _, n := range nodes {
+		defer func(flags []string) { n.Flags = flags }(n.Flags)
+		n.Flags = n.Flags[4:]
+	}
+	f.start()
 }
 
 // destroyAndRestore returns when the sites were lost.

@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/backup/objects"
 )
 
@@ -149,9 +148,9 @@ func (c *Catalog) floor(r *run) uint64 {
 }
 
 // choose finds the stretch that takes a site's part nearest to a time, and of two such the one with less to replay.
-func (c *Catalog) choose(site string, p Part, at int64) (best located, found bool) {
+func (c *Catalog) choose(among branches, site string, p Part, at int64) (best located, found bool) {
 	for _, s := range c.kept[p] {
-		if s.run.Site != site || s.From.At > at {
+		if !among.has(s.run) || s.run.Site != site || s.From.At > at {
 			continue
 		}
 		if reach, bests := min(s.To.At, at), min(best.To.At, at); !found || reach > bests || reach == bests && s.Base.At > best.Base.At {
@@ -180,28 +179,3 @@ func (c *Catalog) Sites() (sites []string) {
 
 // Pool is the same in all of a cluster's runs.
 func (c *Catalog) Pool() Pool { return c.runs[0].Pool }
-
-// reach is the instant, no later than the given one, to which the cluster can be restored. Two sites have every part as it was then or later,
-// and so one of them has each edit that had been acknowledged.
-func (c *Catalog) reach(at int64, parts Parts) (int64, error) {
-	if at < c.horizon {
-		return 0, fmt.Errorf("that time has expired: the earliest that is kept is %s", show(c.horizon))
-	}
-	reach, sites := at, c.Sites()
-	for p := range partCount {
-		if !parts[p] {
-			continue
-		}
-		times := map[string]int64{}
-		for _, site := range sites {
-			if s, found := c.choose(site, p, at); found {
-				times[site] = s.To.At
-			}
-		}
-		if len(times) < mesh.Sites-1 {
-			return 0, fmt.Errorf("by that time %d of the sites had shipped a whole copy of %v, and a restore needs two", len(times), p)
-		}
-		reach = min(reach, secondLatest(times))
-	}
-	return reach, nil
-}

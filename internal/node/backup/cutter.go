@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -49,6 +50,8 @@ type segment struct {
 	bytes    int
 	rows     int  // their bytes, before they were packed
 	moreRows bool // some part still needs them
+	// forBytes is the time that its pieces took, less what as many small ones would have. Fewer rows bring a distant store no nearer.
+	forBytes time.Duration
 }
 
 func newCutter(source Source, config Config, r run) (*cutter, error) {
@@ -73,11 +76,14 @@ func (c *cutter) isDropped(s stretch) bool {
 
 func newRun(source Source) run {
 	now := source.Tap.now()
+	restore, _ := source.LastRestore()
 	return run{
 		name:  fmt.Sprintf("%s%s-%016x", runPrefix, now.UTC().Format("20060102T150405"), rand.Uint64()),
-		index: index{Cluster: source.Cluster(), Site: source.Site, Node: source.Node, Pool: source.Pool, End: end{position: position{At: now.UnixMilli()}}},
+		index: index{Cluster: source.Cluster(), Site: source.Site, Node: source.Node, Pool: source.Pool, Restore: restore, End: end{position: position{At: now.UnixMilli()}}},
 	}
 }
+
+var errRestoredSince = errors.New("the cluster has been restored since this node began to ship")
 
 // cut ends a segment, with about so many bytes of rows.
 func (c *cutter) cut(rows int) (*segment, error) {
@@ -85,6 +91,9 @@ func (c *cutter) cut(rows int) (*segment, error) {
 	got, view, commit := c.source.Tap.cut()
 	defer view.Close()
 	isFull, hosted := c.source.Full(), c.source.Hosted()
+	if restore, _ := c.source.LastRestore(); restore != c.Restore {
+		return nil, errRestoredSince
+	}
 	now := position{c.End.Segment + 1, got.at}
 	s := &segment{at: now.At, commit: commit}
 	h := header{Site: c.Site, At: now.At, Format: c.source.Format(), Previous: c.End.Hash}
@@ -121,8 +130,11 @@ func (c *cutter) inspect(got *taken, now position) (erased map[string]bool) {
 	for _, commit := range got.commits {
 		_ = eachOp(commit.ops, func(p Part, op kv.Op) { // The tap has only just encoded them.
 			got.holes[p] = got.holes[p] || p.empties(op)
-			if name := p.erases(op); name != "" && c.parts[p].followed() {
-				erased[name], c.Tainted = true, now.Segment
+			if name := p.erases(op); name != "" {
+				erased[name] = true // also in a hole: a restore would go back to before that
+				if c.parts[p].followed() {
+					c.Tainted = now.Segment
+				}
 			}
 		})
 	}

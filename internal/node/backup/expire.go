@@ -16,6 +16,9 @@ import (
 
 var errRunLost = errors.New("the store has lost some of what this node shipped")
 
+// errAlone is how a folder shows that is not the same at every site, as when a shared one is not mounted.
+var errAlone = errors.New("no other site ships to this store, so it can neither restore the cluster nor expire: give all three the same one")
+
 // tend deletes what has expired, and looks whether the node's own run is still there. It returns that run's first segment that is kept.
 func tend(ctx context.Context, config Config, own run, now time.Time) (floor uint64, err error) {
 	if found, err := loadRun(ctx, config.Store, own.name); found == nil && (err == nil || errors.Is(err, ErrDamaged)) {
@@ -30,6 +33,9 @@ func tend(ctx context.Context, config Config, own run, now time.Time) (floor uin
 		if err := checkBases(ctx, config.Store, r); err != nil {
 			return 0, err
 		}
+	}
+	if len(c.Sites()) == 1 {
+		return floor, errAlone
 	}
 	return floor, c.expire(ctx, config.Store, own.Cluster, now.UnixMilli(), config.Keep)
 }

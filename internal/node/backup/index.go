@@ -38,6 +38,7 @@ type index struct {
 	Site      string    `json:"site"`
 	Node      string    `json:"node"`
 	Pool      Pool      `json:"pool"`
+	Restore   string    `json:"restore"` // the last before this run
 	Stretches []stretch `json:"stretches"`
 	Building  uint64    `json:"building"` // the first segment of the oldest unfinished base, or 0
 	Erasures  []uint64  `json:"erasures"` // the segments that name erased documents

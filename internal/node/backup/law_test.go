@@ -253,3 +253,32 @@ func TestEveryCutMissingSwappedOrAlteredObjectIsNamed(t *testing.T) {
 	}
 	must(t, w.verify())
 }
+
+// After a power cut, new bases may take an hour.
+func TestAnErasureIsShippedThoughItsShardHasNoNewBaseYet(t *testing.T) {
+	const doc = "misfiled"
+	w, shard := newWorld(t, time.Hour, 1<<20), mesh.ShardOf(doc)
+	key := replica.Documents(nil, shard).Data.Within(doc).Key(1)
+	for _, s := range w.sites {
+		must(t, s.disk.Commit(kv.Batch{{Key: key, Value: []byte("words")}}))
+	}
+	w.shipAll()
+	for _, s := range w.sites {
+		s.open()
+		must(t, replica.EraseStopped(s.disk, shard, []string{doc}))
+		s.ship(0)
+	}
+	_, disk, err := w.restore("a", time.Time{})
+	must(t, err)
+	if text, _ := disk.Get(key); text != nil {
+		t.Errorf("the restore has %q", text)
+	}
+}
+
+func TestANodeSaysThatNoOtherSiteSharesItsStore(t *testing.T) {
+	s := newWorld(t, time.Hour, 1<<20).sites[0]
+	s.ship(0)
+	if _, err := tend(t.Context(), s.config, s.cutter.run, timeOf(s.now.Load())); err != errAlone {
+		t.Errorf("got %v", err)
+	}
+}

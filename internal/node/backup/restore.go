@@ -42,7 +42,7 @@ func millis(at time.Time) int64 {
 // Plan takes the zero time for the latest. It fails unless two sites have each of the parts by then.
 func (c *Catalog) Plan(site string, at time.Time, parts Parts) (*Plan, error) {
 	plan := &Plan{catalog: c, at: millis(at)}
-	reach, err := c.reach(plan.at, parts)
+	among, reach, err := c.reach(plan.at, parts)
 	if err != nil {
 		return nil, err
 	}
@@ -51,7 +51,7 @@ func (c *Catalog) Plan(site string, at time.Time, parts Parts) (*Plan, error) {
 		if !parts[p] {
 			continue
 		}
-		if s, found := c.choose(site, p, plan.at); found {
+		if s, found := c.choose(among, site, p, plan.at); found {
 			plan.chosen = append(plan.chosen, s)
 		} else if plan.Lacks++; p == Own {
 			return nil, fmt.Errorf("the store has no copy of a site %q for that time; it knows of %q. If the name is right, restore the other two and start this one on empty disks", site, c.Sites())

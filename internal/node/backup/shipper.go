@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -32,10 +33,12 @@ type Source struct {
 	Site, Node string
 	Pool       Pool
 	Cluster    func() uint64 // its ID, which is 0 until it is founded
-	Format     func() wire.Format
-	Hosted     func() Parts // what the node should ship
-	Full       func() Parts // of those, what it has a full copy of
-	CannotRead func()       // says that the disk may be damaged
+	// LastRestore is the ID of the last restore of the whole cluster, or "". It is not known until the node has heard from the others.
+	LastRestore func() (id string, known bool)
+	Format      func() wire.Format
+	Hosted      func() Parts // what the node should ship
+	Full        func() Parts // of those, what it has a full copy of
+	CannotRead  func()       // says that the disk may be damaged
 }
 
 const (
@@ -78,12 +81,12 @@ func start(config Config, source Source, every time.Duration) *Shipper {
 	last := s.lastStop()
 	go func() {
 		defer close(s.ended)
-		for source.Cluster() == 0 {
-			if !s.pause(ctx, every/10) {
-				return
-			}
-		}
 		for ; ; last = (stop{}) {
+			for _, known := source.LastRestore(); !known || source.Cluster() == 0; _, known = source.LastRestore() {
+				if !s.pause(ctx, every/10) {
+					return
+				}
+			}
 			err := s.shipRun(ctx, last)
 			if err == nil || ctx.Err() != nil || errors.Is(err, context.Canceled) {
 				return
@@ -155,13 +158,24 @@ type stop struct {
 	Run     string
 	Segment uint64
 	Commit  uint64
+	Keys    string // With others, the run's bases could be read only with a secret key that may have been thrown away.
+}
+
+// digestOf is the same for the same public keys, in any order.
+func digestOf(recipients []age.Recipient) string {
+	var keys []string
+	for _, r := range recipients {
+		keys = append(keys, fmt.Sprint(r))
+	}
+	slices.Sort(keys)
+	return fmt.Sprintf("%x", hashOf(fmt.Append(nil, keys)))
 }
 
 var keyStop = []byte("b/stopped")
 
 func (s *Shipper) lastStop() (last stop) {
 	row, _ := s.source.Tap.disk.Get(keyStop) // Without it there are new bases.
-	if _, found := s.source.Tap.disk.Found(); json.Unmarshal(row, &last) != nil || last.Commit != found {
+	if _, found := s.source.Tap.disk.Found(); json.Unmarshal(row, &last) != nil || last.Commit != found || last.Keys != digestOf(s.config.Recipients) {
 		return stop{}
 	}
 	return last
@@ -275,7 +289,7 @@ func (s *Shipper) shipRun(parent context.Context, last stop) error {
 		return err
 	}
 	var batch kv.Batch
-	row, _ := json.Marshal(stop{c.name, c.End.Segment, final.commit + 1})
+	row, _ := json.Marshal(stop{c.name, c.End.Segment, final.commit + 1, digestOf(s.config.Recipients)})
 	batch.Set(keyStop, row)
 	if s.source.Full()[Own] { // Otherwise the disk may have no room.
 		_ = s.withDisk(func() error { return s.source.Tap.disk.Commit(batch) }) // Without it there are new bases.
@@ -293,17 +307,22 @@ func (s *Shipper) disown(ctx context.Context, r run) {
 	})
 }
 
-// keepCutting returns the last segment. While too much waits for the store it cuts none, and leaves the tap to overflow.
+// keepCutting returns the last segment. While one is on its way it cuts the next only to make room in the tap, since a store that is
+// slow to answer would never catch up with many small ones. While too much waits it cuts none, and leaves the tap to overflow.
 func (s *Shipper) keepCutting(ctx context.Context, c *cutter, p *pipe) (last *segment, err error) {
 	var rested <-chan time.Time
 	var took time.Duration
+	var isDue bool
 	for ticks, stopping := time.Tick(s.every), false; !stopping; {
 		select {
 		case <-ticks:
+			if isDue = true; p.bytes.Load() > 0 {
+				continue
+			}
 		case <-rested:
 		case <-s.source.Tap.filling:
 		case <-p.drained:
-			if last.moreRows && last.rows > 0 {
+			if isDue || last.moreRows && last.rows > 0 {
 				rested = time.After(took) // A base takes half a core at most.
 			}
 			continue
@@ -323,7 +342,7 @@ func (s *Shipper) keepCutting(ctx context.Context, c *cutter, p *pipe) (last *se
 		if err := s.withDisk(func() (err error) { last, err = c.cut(rows); return err }); err != nil {
 			return nil, err
 		}
-		took, rested = time.Since(began), nil
+		took, rested, isDue = time.Since(began), nil, false
 		p.bytes.Add(int64(last.bytes))
 		p.segments <- last
 	}
@@ -332,13 +351,12 @@ func (s *Shipper) keepCutting(ctx context.Context, c *cutter, p *pipe) (last *se
 
 func (s *Shipper) keepSending(ctx context.Context, p *pipe, shippedAt int64) error {
 	for next := range p.segments {
-		began := time.Now()
 		if err := s.persist(ctx, shippedAt, func() error { return next.send(ctx, s.config.Store) }); err != nil {
 			return err
 		}
-		if took, rows := time.Since(began), p.rows.Load(); took > s.every*3/4 {
+		if rows := p.rows.Load(); next.forBytes > s.every*3/4 {
 			p.rows.Store(max(rows/2, leastRows))
-		} else if took < s.every/4 && int64(next.rows) >= rows {
+		} else if next.forBytes < s.every/4 && int64(next.rows) >= rows {
 			p.rows.Store(min(2*rows, mostRows))
 		}
 		shippedAt = next.at
@@ -365,19 +383,24 @@ func (s *Shipper) noteShipped(sent *segment) {
 func (s *segment) send(ctx context.Context, to objects.Store) error {
 	var sending errgroup.Group
 	sending.SetLimit(atOnce)
+	began, rounds := time.Now(), (len(s.pieces)+atOnce-1)/atOnce
 	for _, piece := range s.pieces {
 		sending.Go(func() error { return put(ctx, to, piece) })
 	}
 	if err := sending.Wait(); err != nil {
 		return err
 	}
+	forPieces := time.Since(began)
 	s.pieces = nil
 	if s.index != nil {
 		if err := put(ctx, to, *s.index); err != nil {
 			return err
 		}
 	}
-	return put(ctx, to, s.end)
+	began = time.Now()
+	err := put(ctx, to, s.end)
+	s.forBytes = forPieces - time.Duration(rounds)*time.Since(began)
+	return err
 }
 
 func put(ctx context.Context, to objects.Store, o object) error {

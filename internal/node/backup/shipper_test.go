@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"filippo.io/age"
+
 	"quillmesh.dev/quillmesh/internal/kv"
 )
 
@@ -179,4 +181,43 @@ func (b beforeList) List(ctx context.Context, folder string) ([]string, error) {
 		b.do()
 	}
 	return b.memory.List(ctx, folder)
+}
+
+func TestANewKeyAloneRestoresWhatIsShippedAfterACleanRestart(t *testing.T) {
+	w := newWorld(t, time.Hour, 1<<20)
+	s := w.sites[0]
+	w.sites = w.sites[1:]
+	w.shipAll()
+	s.set(2, "cold", "value")
+	for range 2 {
+		key, err := age.GenerateHybridIdentity()
+		must(t, err)
+		w.config.Recipients, w.reader.Identities = []age.Recipient{key.Recipient()}, []age.Identity{key}
+		if again, err := age.ParseHybridRecipient(key.Recipient().String()); err != nil || digestOf([]age.Recipient{again}) != digestOf(w.config.Recipients) {
+			t.Fatalf("the same key passes for another: %v", err)
+		}
+		s.open()
+		shipper := start(w.config, s.source, quickly)
+		s.awaitShipped(shipper)
+		close(shipper.stopping)
+		<-shipper.ended
+		shipper.abort()
+		s.wantRestored(2)
+	}
+}
+
+// Each request takes longer than the time between two cuts, however small it is.
+func TestAStoreThatIsSlowToAnswerGetsItsBasesAndFallsNoFurtherBehind(t *testing.T) {
+	w := newWorld(t, time.Hour, 64<<20)
+	s := w.sites[0]
+	w.sites = w.sites[1:]
+	w.shipAll()
+	w.store.change(func() { w.store.beforePut = func(context.Context) error { time.Sleep(2 * quickly); return nil } })
+	shipper := start(w.config, s.source, quickly)
+	defer shipper.Stop()
+	for i := range 3 {
+		s.set(63, "key", fmt.Sprint(i))
+		s.awaitShipped(shipper)
+		s.wantRestored(63)
+	}
 }

@@ -26,10 +26,11 @@ type SiteSummary struct {
 
 // Summarize goes by the records alone. It fails if the cluster cannot be restored to any time.
 func (c *Catalog) Summarize() (summary Summary, err error) {
+	among, latest, err := c.reach(math.MaxInt64, EveryPart())
 	for _, site := range c.Sites() {
 		s, latest := SiteSummary{Name: site}, int64(math.MaxInt64)
 		for p := range partCount {
-			if chosen, found := c.choose(site, p, math.MaxInt64); found {
+			if chosen, found := c.choose(among, site, p, math.MaxInt64); found {
 				latest = min(latest, chosen.To.At)
 				s.Latest = timeOf(latest)
 			} else {
@@ -38,7 +39,6 @@ func (c *Catalog) Summarize() (summary Summary, err error) {
 		}
 		summary.Sites = append(summary.Sites, s)
 	}
-	latest, err := c.reach(math.MaxInt64, EveryPart())
 	if err != nil {
 		return summary, err
 	}
@@ -50,7 +50,7 @@ func (c *Catalog) Summarize() (summary Summary, err error) {
 	}
 	slices.Sort(times)
 	first, _ := slices.BinarySearchFunc(times, 0, func(at int64, _ int) int {
-		if _, err := c.reach(at, EveryPart()); err != nil {
+		if _, _, err := c.reach(at, EveryPart()); err != nil {
 			return -1
 		}
 		return 1

@@ -97,6 +97,7 @@ type site struct {
 	disk      *store.Store
 	source    Source
 	full      Parts
+	restored  string
 	cutter    *cutter
 }
 
@@ -131,7 +132,8 @@ func (s *site) open() {
 	tap.now = func() time.Time { return timeOf(s.now.Load()) }
 	s.cutter, s.source = nil, Source{
 		Tap: tap, Site: s.name, Node: s.name, Hosted: EveryPart, Full: func() Parts { return s.full },
-		Cluster: func() uint64 { return testCluster }, Format: func() wire.Format { return wire.NewestFormat },
+		LastRestore: func() (string, bool) { return s.restored, true },
+		Cluster:     func() uint64 { return testCluster }, Format: func() wire.Format { return wire.NewestFormat },
 	}
 }
 

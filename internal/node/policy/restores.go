@@ -80,6 +80,13 @@ func (l *List) UnconfirmedRestores() []string {
 	return nil
 }
 
+// LastRestore gives the ID of the latest restore of the whole cluster, or "". Ask Complete first.
+func (l *List) LastRestore() string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.cutoffs.lastRestore
+}
+
 // checkRestores keeps a confirmation that was meant for a restore which has since been undone from passing for one of the present restore.
 func (l *List) checkRestores(ctx context.Context, ids []string) error {
 	if l.checkKnown(ids) == nil {

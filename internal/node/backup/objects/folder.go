@@ -2,6 +2,7 @@ package objects
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -32,7 +33,16 @@ func (f folder) Put(_ context.Context, name string, content []byte) error {
 	if spare := spareOf(disk.TotalBytes); disk.AvailBytes < spare+uint64(len(content)) {
 		return fmt.Errorf("the folder %s is full: it has %d bytes free, and backups leave %d", string(f), disk.AvailBytes, spare)
 	}
-	return durable.Swap(f.path(name), content, 0o600)
+	next := f.path(name) + ".new-" + rand.Text() // Several nodes may write one object at once.
+	if err = durable.WriteFile(next, content, 0o600); err == nil {
+		err = os.Rename(next, f.path(name))
+	}
+	if err != nil {
+		os.Remove(next)
+		return err
+	}
+	durable.SyncFolder(filepath.Dir(next))
+	return nil
 }
 
 func (f folder) Get(_ context.Context, name string) ([]byte, error) {

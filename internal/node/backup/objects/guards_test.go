@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -38,4 +39,22 @@ func TestABucketTalksOnlyToItsEndpoint(t *testing.T) {
 	if _, err := (&http.Client{Transport: onlyTo{"localhost", newTransport()}}).Get(other.URL); err == nil {
 		t.Error("a request went to a host that was not named")
 	}
+}
+
+// Every node writes the horizon, and nothing can be restored while that is torn.
+func TestNodesMayWriteOneObjectOfAFolderAtOnce(t *testing.T) {
+	f := folder(t.TempDir())
+	var nodes sync.WaitGroup
+	for node := range 3 {
+		nodes.Go(func() {
+			for range 30 {
+				err := f.Put(t.Context(), "horizon", []byte{byte(node)})
+				if got, getErr := f.Get(t.Context(), "horizon"); err != nil || len(got) != 1 {
+					t.Errorf("read %q back: %v, %v", got, err, getErr)
+					return
+				}
+			}
+		})
+	}
+	nodes.Wait()
 }
