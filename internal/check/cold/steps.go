@@ -25,8 +25,8 @@ type step struct {
 }
 
 var steps = []step{
-	{"index", (*run).awaitIndex}, {"start", (*run).start}, {"idle", (*run).idle}, {"open", (*run).open}, {"lists", (*run).lists},
-	{"erase", (*run).erase}, {"return", (*run).comeBack},
+	{"index", (*run).awaitIndex}, {"words", (*run).awaitWords}, {"start", (*run).start}, {"idle", (*run).idle}, {"open", (*run).open},
+	{"lists", (*run).lists}, {"erase", (*run).erase}, {"return", (*run).comeBack},
 }
 
 // Steps names those that a run can take, in their order.
@@ -113,11 +113,29 @@ func (r *run) awaitQuiet(ctx context.Context) error {
 // awaitIndex is for a new folder, whose nodes build the list's index as after an upgrade.
 func (r *run) awaitIndex(ctx context.Context) error {
 	began := time.Now()
-	err := r.awaitQuiet(ctx)
+	return errors.Join(r.awaitQuiet(ctx), r.printWork("quiet after", began))
+}
+
+// awaitWords waits for the index of the texts' words. That is written in bursts, so a quiet node may still be making it.
+func (r *run) awaitWords(ctx context.Context) error {
+	began := time.Now()
+	for _, n := range r.Nodes {
+		c, err := r.clientAt(n, r.Credential("admin", auth.Administrator))
+		for hits := (client.Hits{Partial: true}); err == nil && hits.Partial; time.Sleep(time.Second) {
+			hits, err = c.SearchDocuments(ctx, client.SearchQuery{Words: "unheard"})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return errors.Join(r.awaitQuiet(ctx), r.printWork("words are indexed after", began))
+}
+
+func (r *run) printWork(what string, began time.Time) error {
 	c := costOf(r.Nodes[0])
-	disk, lastErr := r.Nodes[0].DiskBytes()
-	r.print("quiet after", "%.0f s, %.0f s of CPU; peak %d MB; disk %d MB", time.Since(began).Seconds(), c.CPU.Seconds(), c.Peak/1e6, disk/1e6)
-	return errors.Join(err, lastErr)
+	disk, err := r.Nodes[0].DiskBytes()
+	r.print(what, "%.0f s, %.0f s of CPU; peak %d MB; disk %d MB", time.Since(began).Seconds(), c.CPU.Seconds(), c.Peak/1e6, disk/1e6)
+	return err
 }
 
 // startOne returns how long a stopped node takes to acknowledge a new document.
@@ -196,9 +214,9 @@ func (r *run) comeBack(ctx context.Context) error {
 	away, donors := r.Nodes[2], r.Nodes[:2]
 	away.Kill()
 	began, before := time.Now(), costOf(donors[0])
-	nameOf := func(i int) string { return fmt.Sprint("zz-", began.Unix(), ".missed-", i) }
+	matter := fmt.Sprint("zz-", began.Unix())
 	err := inParallel(ctx, r.Missed, 1000, func(ctx context.Context, i int) error {
-		_, err := r.admin.Create(ctx, nameOf(i))
+		_, err := r.admin.Create(ctx, fmt.Sprint(matter, ".missed-", i))
 		return err
 	})
 	if err != nil {
@@ -223,7 +241,7 @@ func (r *run) comeBack(ctx context.Context) error {
 		return err
 	}
 	listed := 0
-	for q := (client.DocQuery{Matter: strings.Split(nameOf(0), ".")[0], Limit: 1000}); err == nil && (listed == 0 || q.After != "") && r.Missed > 0; {
+	for q := (client.DocQuery{Matter: matter, Limit: 1000}); err == nil && (listed == 0 || q.After != "") && r.Missed > 0; {
 		var page client.DocPage
 		page, err = c.FindPage(ctx, q)
 		if listed, q.After = listed+len(page.Docs), page.Next; listed == 0 {
