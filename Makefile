@@ -52,7 +52,8 @@ test-alerts: promtool
 # A real S3 server, for the tests of backups, which ask for it themselves. It comes from conda-forge, unless weed is on the PATH.
 seaweedfs: .bin/weed
 .bin/weed:
-	mkdir -p .bin && micromamba create -q -y -p $(abspath .bin/seaweedfs) -c conda-forge --override-channels seaweedfs
+	rm -rf .bin/seaweedfs && mkdir -p .bin
+	micromamba create -q -y -p $(abspath .bin/seaweedfs) -c conda-forge --override-channels seaweedfs=4.18
 	ln -sf seaweedfs/bin/weed $@
 
 # Word files, judged by pandoc, python-docx and LibreOffice, which it installs if they are missing. FILES=folder adds your own. About three minutes.

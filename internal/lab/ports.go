@@ -42,6 +42,28 @@ func claimPorts() (claim, error) {
 	return claim{}, errors.New("no free ports on loopback")
 }
 
+// ClaimPorts keeps some ports from other labs until release is called, for a server that binds them only some seconds after its start.
+func ClaimPorts(count int) (ports []int, release func(), err error) {
+	var claims []claim
+	release = func() {
+		for _, c := range claims {
+			c.Close()
+		}
+	}
+	for len(ports) < count {
+		c, err := claimPorts()
+		if err != nil {
+			release()
+			return nil, nil, err
+		}
+		claims = append(claims, c)
+		for i := 1; i < blockSize; i++ {
+			ports = append(ports, c.first+i)
+		}
+	}
+	return ports[:count], release, nil
+}
+
 func (c claim) address(i int) string { return loopback(c.first + i) }
 
 func loopback(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }

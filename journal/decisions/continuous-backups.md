@@ -65,6 +65,12 @@ The horizon is counted back from a time that two sites have shipped. So one wron
 
 A key for each document, destroyed at its erasure, would reach the old pieces at once. But the stream would have to know which bytes are whose, and the keys would need a backup of their own.
 
+## A second restore
+
+The store still has the time that a restore gave up. So each run names the last restore that its node's policy knew of, and a plan takes one branch.
+A branch counts once it has a copy of every part. Earlier copies are used only while fewer than two sites have shipped it whole, and then lose to it shard by shard.
+To take a branch only once two sites had it was simpler, but would have thrown away what one site had shipped since a disaster.
+
 ## One document
 
 Only three replicas can tell which entries of three copies count. So the command restores one shard for each site, and runs a private cluster on them, in which the other 63 are founded empty. It then reads the document as any client does.
@@ -72,7 +78,17 @@ It writes files, and does not put history back into the running cluster, whose h
 
 ## Figures
 
-FIGURES
+Peak for 25 s on a quiet machine of 32 cores, with SeaweedFS beside it, three runs each way in turn. The server took few writes in its first 15 s, so the first bases and the backlog were shipped within the measured time.
+
+| | without | with |
+| --- | --- | --- |
+| p99 of an acknowledgement above the floor, ms | 5.71, 5.85, 5.99 | 6.05, 6.43, 6.70 |
+| p99.9 | 8.0 to 9.7 | 9.4 to 11.1 |
+| p99 at a watcher | 9.64 to 9.80 | 9.73 to 9.95 |
+| the busiest node's cores | 1.05 to 1.07 | 1.03 to 1.09 |
+
+So p99 moves by 0.6 ms, and by 1.0 from the best run to the worst. The store took 66 MB for 60,000 edits, with three bases: under 370 bytes an edit at each site.
+[An independent check](../measurements/check-of-continuous-backups.md) has the losses of all sites, and the six faults that it mended.
 
 ## What is left
 
@@ -80,5 +96,7 @@ FIGURES
 - After a crash a node ships all its shards again. While two sites do so, recent edits are in the backup at one site only.
 - One document needs all the commits of its node since the base, though only its own shard's rows.
 - Pieces are not signed, so whoever has the public key and can write to the store can forge a run.
+- A node whose clock was once far ahead keeps that time until its run ends, and its age is 0 meanwhile. The other two sites cover it. Two such clocks would expire the past early.
+- A drill that does ship, as from a site that began on empty disks, can be taken for the latest branch, and its erasures count.
 - An erasure that an override undid is still applied by a later restore, even if the document has since been put on hold.
 - Later revocations, walls and holds are in the store, but a restore to an earlier time does not replay them. The cluster closes, as before.

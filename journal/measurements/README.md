@@ -76,3 +76,4 @@ Each is a record of one build. The fixes that it led to stand, but its figures a
 - [The crew, the store and the links](check-of-the-crew-and-the-store.md): a scrub of many documents that would have taken an hour, and a stall that passed for a flood.
 - [Old versions on the disk](check-of-shelved-versions.md): chunks used before their commit, a crowd of old bases, and what grows.
 - [Settling](check-of-settling.md): a death that went unnoticed, shards handed to blank replicas, and a third as many moves.
+- [Continuous backups](check-of-continuous-backups.md): a second restore that mixed two histories, a new key that restored nothing, and a slow store that never caught up.

@@ -69,6 +69,8 @@ var declared = []rule{
 		`FormattingThatRacedAtSitesOfTheLastRelease`, `ErasedTextLeavesAStoreThatWasSetAsideThough`),
 	these(shared(2, 6), `^plain internal/check/conformance .*(AfterAnUpgrade|AnUpgradeKeeps|ChangesOfFormat8|AnOldSuggestionConflictsOnly|ConvertedCopies)`),
 
+	these(shared(2, 3), `^plain internal/check/restoring .*(ARestoreHasWhat|ASecondRestore|DifferentMoments|ARestoreInPlace)`),
+
 	// Short tests whose clusters are under load.
 	these(shared(3, 2), `^race internal/check/(verify|verify/calls|verify/reviews|attack|bench) `),
 	these(shared(1.5, 1), `^race internal/node(/format2)? `),

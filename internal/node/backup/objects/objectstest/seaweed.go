@@ -4,7 +4,6 @@ package objectstest
 import (
 	"context"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -100,10 +99,7 @@ func start(t testing.TB, weed string) (*Server, error) {
 		"-filer.localSocket=" + dir + "/filer.sock", "-s3.localSocket=" + dir + "/s3.sock",
 	}
 	flags := []string{"s3.port", "s3.port.grpc", "master.port", "master.port.grpc", "volume.port", "volume.port.grpc", "filer.port", "filer.port.grpc"}
-	ports, err := freePorts(len(flags))
-	if err != nil {
-		return nil, err
-	}
+	ports := claimPorts(t, len(flags))
 	for i, flag := range flags {
 		args = append(args, fmt.Sprintf("-%s=%d", flag, ports[i]))
 	}
@@ -146,16 +142,4 @@ func (s *Server) prepare(ctx context.Context, endpoint string) error {
 		return err
 	}
 	return bucket.Delete(ctx, "probe")
-}
-
-func freePorts(count int) (ports []int, err error) {
-	for range count {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			return nil, err
-		}
-		defer listener.Close()
-		ports = append(ports, listener.Addr().(*net.TCPAddr).Port)
-	}
-	return ports, nil
 }
