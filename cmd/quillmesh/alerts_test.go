@@ -18,7 +18,7 @@ import (
 // promtool tests the rules against made-up series, so it would not notice that a metric had been renamed.
 func TestAlertsUseMetricsThatANodeHas(test *testing.T) {
 	test.Parallel()
-	key, err := age.GenerateX25519Identity()
+	key, err := age.GenerateHybridIdentity()
 	terminal{T: test}.check(err)
 	shipping := []string{"--backup-to", test.TempDir(), "--backup-key", key.Recipient().String()}
 	cluster := labtest.Start(test, lab.Config{Delays: &lab.Delays{}, Secure: true, Flags: shipping})

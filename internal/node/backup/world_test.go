@@ -104,6 +104,7 @@ type site struct {
 const testCluster = 7
 
 func newWorld(t *testing.T, keep time.Duration, limit int) *world {
+	//lint:ignore SA1019 These tests make thousands of pieces, which take far longer with a hybrid key.
 	key, err := age.GenerateX25519Identity()
 	must(t, err)
 	w := &world{T: t, store: &memory{objects: map[string][]byte{}}}
