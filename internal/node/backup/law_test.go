@@ -282,3 +282,26 @@ func TestANodeSaysThatNoOtherSiteSharesItsStore(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestExpirySparesTheStartOfABaseThatIsNotWholeYet(t *testing.T) {
+	w := newWorld(t, time.Hour, 1<<20)
+	s := w.sites[0]
+	for i := range 5 {
+		s.set(0, fmt.Sprint(i), "value")
+	}
+	w.sites[1].ship(0)
+	for range 3 {
+		s.ship(1)
+	}
+	s.tend()
+	w.shipAll()
+	s.wantRestored(0)
+}
+
+func TestACommitThatDoesNotFitInTheTapIsMadeUpForByANewBase(t *testing.T) {
+	w := newWorld(t, time.Hour, 4000)
+	w.shipAll()
+	w.sites[0].set(2, "large", strings.Repeat("x", 5000))
+	w.shipAll()
+	w.sites[0].wantRestored(2)
+}
