@@ -68,7 +68,7 @@ func TestShardsOfDifferentMomentsSpendNoTokenTwice(t *testing.T) {
 		for ; spent < most; spent += cost {
 			sent++
 			n, doc := f.Nodes[sent%3], docs[sent%len(docs)]
-			base := f.ok(n, "GET /v1/docs/"+doc, "").Version
+			base := f.ok(n, "GET /v1/docs/"+doc+"?fresh=true", "").Version
 			r := f.Do(n, credentials[agent], "POST /v1/docs/"+doc+"/edits",
 				fmt.Sprintf(`{"id":"%s/%d","base":%q,"tokens":%d,"patches":[{"at":0,"insert":"%[1]s "}]}`, agent, sent, base, cost))
 			if r.Status == 429 {
