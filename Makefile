@@ -1,4 +1,4 @@
-.PHONY: build test test-long queue lint test-perf test-alerts test-package promtool seaweedfs word release generate generated permissions performance compare costs soak disks attacks sim liveness mutants model
+.PHONY: build test test-long queue lint test-perf test-alerts test-package promtool nginx prometheus seaweedfs word release generate generated permissions performance compare costs soak disks attacks sim liveness mutants model
 
 build:
 	go build -o . ./cmd/...
@@ -43,11 +43,16 @@ promtool: $(PROMTOOL)
 test-alerts: promtool
 	$(PROMTOOL) test rules deploy/alerts_test.yml
 
-# Unpacks promtool from Debian's package. Installing that would start a server.
-.bin/promtool:
-	mkdir -p .bin/prometheus && apt-get update -qq
-	cd .bin/prometheus && { apt-get download -qq promtool 2>/dev/null || apt-get download -qq prometheus; } && dpkg -x *.deb .
-	mv .bin/prometheus/usr/bin/promtool $@ && rm -r .bin/prometheus
+# Other people's programs, for the tests, which ask for them through labtest.Tool. Each rule's last step makes its target.
+# These are unpacked from Debian's packages, since installing those would start servers. Debian 12 has promtool in prometheus.
+nginx: $(or $(shell command -v nginx),.bin/nginx)
+prometheus: $(or $(shell command -v prometheus),.bin/prometheus)
+.bin/nginx .bin/prometheus .bin/promtool:
+	@command -v apt-get >/dev/null || { echo 'Put $(@F) on the PATH: make installs it only on Debian and its kin.' >&2; exit 1; }
+	rm -rf $@.deb && mkdir -p $@.deb
+	cd $@.deb && fetch() { apt-get download -qq $(@F) 2>/dev/null || apt-get download -qq $(subst promtool,prometheus,$(@F)); } && \
+		{ fetch || { apt-get update -qq && fetch; }; } && dpkg -x *.deb .
+	mv $@.deb/usr/*bin/$(@F) $@ && rm -r $@.deb
 
 # A real S3 server, for the tests of backups, which ask for it themselves. It comes from conda-forge, unless weed is on the PATH.
 seaweedfs: .bin/weed
