@@ -24,6 +24,7 @@ type serveFlags struct {
 	pool                    cluster.Cluster
 	peers                   []string
 	providers, providerKeys []string
+	publicURLs, proxies     []string
 	providerModels          []string
 	file, data, keys        string
 	memory                  memory.Size
@@ -42,6 +43,8 @@ func (f *serveFlags) add(flags *pflag.FlagSet) {
 	flags.StringVar(&f.self.Listen, "listen", "", "HOST:PORT for clients")
 	flags.StringVar(&f.self.PeerListen, "peer-listen", "", "HOST:PORT for other nodes")
 	flags.StringVar(&f.self.URL, "url", "", "where clients reach this node, if not at --listen")
+	flags.StringArrayVar(&f.publicURLs, "public-url", nil, "URL, or SITE=URL for each site: where people reach the nodes through a proxy; give every node the same")
+	flags.StringSliceVar(&f.proxies, "trusted-proxy", nil, "an `address` or range of proxies whose X-Forwarded-For goes in the audit log")
 	flags.StringArrayVar(&f.peers, "peer", nil, "SITE/NODE=HOST:PORT, once for every other node")
 	flags.Int64Var(&f.pool.PoolLimit, "pool-limit", cluster.DefaultLimit, "tokens a day, at the cluster's founding")
 	flags.DurationVar(&f.pool.PoolPeriod, "pool-period", cluster.DefaultPeriod, "the length of a pool day")
@@ -92,7 +95,7 @@ func (f *serveFlags) resolve(flags *pflag.FlagSet) (config node.Config, keys *au
 }
 
 func (f *serveFlags) fromFile(flags *pflag.FlagSet) (c cluster.Cluster, self cluster.Node, err error) {
-	for _, name := range []string{"peer", "pool-limit", "pool-period"} {
+	for _, name := range []string{"peer", "pool-limit", "pool-period", "public-url", "trusted-proxy"} {
 		if flags.Changed(name) {
 			return c, self, fmt.Errorf("--%s cannot go with --cluster: put it in the file", name)
 		}
@@ -119,6 +122,17 @@ func (f *serveFlags) fromFlags() (c cluster.Cluster, self cluster.Node, err erro
 		}
 		if peer.String() != f.self.String() { // One list may serve every node.
 			c.Nodes = append(c.Nodes, peer)
+		}
+	}
+	for _, flag := range f.publicURLs {
+		if err := c.SetPublicURL(flag); err != nil {
+			return c, self, err
+		}
+	}
+	c.TrustedProxies = make([]cluster.Network, len(f.proxies))
+	for i, flag := range f.proxies {
+		if err := c.TrustedProxies[i].UnmarshalText([]byte(flag)); err != nil {
+			return c, self, err
 		}
 	}
 	return c, f.self, c.Check()

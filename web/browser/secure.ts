@@ -1,7 +1,7 @@
 import { type ChildProcess, execFileSync, spawn } from "node:child_process";
 import { createHash } from "node:crypto";
 import { once } from "node:events";
-import { appendFileSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { createServer } from "node:net";
 import { tmpdir } from "node:os";
 import type { TestContext } from "node:test";
@@ -29,15 +29,16 @@ function removeSeal(data: string): void {
   rmSync(`/dev/shm/quillmesh-seal-${process.geteuid?.()}-${name}`, { force: true });
 }
 
-/** Three nodes, set up as an operator would, with more `settings` in the cluster file. */
-export async function startSecure(t: TestContext, settings = "", env = {}) {
+/** Three nodes, set up as an operator would, with more `settings` in the cluster file, at its end or with each node. */
+export async function startSecure(t: TestContext, settings = "", env = {}, ofNodes: string[] = []) {
   const cwd = mkdtempSync(`${tmpdir()}/quillmesh-secure-`);
   const run = (...args: string[]) => execFileSync(binary, args, { cwd, encoding: "utf8", stdio: "pipe" }).trim();
   const ports = await freePorts(7);
   const sites = ["east", "north", "west"];
   const urls = sites.map((_, i) => `https://127.0.0.1:${ports[i]}`);
   run("init", ".", ...sites.map((site, i) => `--node=${site}/${site}1=127.0.0.1:${ports[i + 3]},${urls[i]}`));
-  appendFileSync(`${cwd}/cluster.toml`, settings);
+  const described = readFileSync(`${cwd}/cluster.toml`, "utf8").replace(/\[\[node\]\]/g, (head) => `${head}\n${ofNodes.shift() ?? ""}`);
+  writeFileSync(`${cwd}/cluster.toml`, described + settings);
   run("init", ".");
   const serve = (site: string) => [
     "serve",

@@ -147,7 +147,9 @@ func makeTools(packages []*pkg, others []*job) error {
 		if p.dir == "internal/check/python" {
 			targets = append(targets, "python-tools")
 		} else if p.dir == "internal/check/clients" {
-			targets = append(targets, "python-tools", modules)
+			targets = append(targets, "python-tools", modules, "nginx")
+		} else if p.dir == "internal/check/dashboard" {
+			targets = append(targets, "prometheus")
 		}
 	}
 	for _, j := range others {

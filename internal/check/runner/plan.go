@@ -88,7 +88,7 @@ func otherJobs(chosen selection, recorded durations) (jobs []*job) {
 	} {
 		jobs = append(jobs, &job{target: target, tools: tools})
 	}
-	for folder, tools := range map[string][]string{"web/test": {"bundle-tests"}, "web/browser": {"bundle-tests", "firefox"}} {
+	for folder, tools := range map[string][]string{"web/test": {"bundle-tests"}, "web/browser": {"bundle-tests", "firefox", "nginx"}} {
 		files, _ := filepath.Glob(folder + "/*.test.ts")
 		for _, file := range files {
 			jobs = append(jobs, &job{file: file, tools: tools})

@@ -5,6 +5,7 @@ package api
 import (
 	"context"
 	"net/http"
+	"net/netip"
 	"path"
 	"strings"
 	"sync"
@@ -34,6 +35,10 @@ type Options struct {
 	SignOn *signon.Service
 	// Origins are web origins to trust besides the cluster's own nodes.
 	Origins []string
+	// PublicURLs are where people reach nodes through proxies, by SITE/NODE.
+	PublicURLs map[string]string
+	// TrustedProxies are believed about whose requests they pass on.
+	TrustedProxies []netip.Prefix
 	// Providers are where model calls go.
 	Providers gateway.Providers
 }
@@ -47,6 +52,7 @@ type server struct {
 	life  context.Context // ends the streams and the background work
 	mux   *http.ServeMux
 
+	idRoutes    []idRoute
 	description func() ([]byte, error)
 
 	policy       Policy
@@ -111,7 +117,7 @@ func assemble(ctx context.Context, n Node, table *dispatch.Table, debts gateway.
 	s.metricsPages = newMetricsPages(prometheus.DefaultGatherer)
 	s.members = &recent[[]member]{find: s.findMembers}
 	s.description = sync.OnceValues(s.encodeDescription)
-	s.mux = s.newMux()
+	s.mux, s.idRoutes = s.newMux(), idRoutesOf(s.routes())
 	n.Listen(s.cursors.hear)
 	if s.Verifier != nil {
 		s.policy.Enforce(s.Verifier)
@@ -124,6 +130,7 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		// Here rather than where the body is read, because net/http drains a refused one too.
 		setReadDeadline(w, bodyWithin)
 	}
+	s.seeThroughProxies(r)
 	insistOnTLS(w, r)
 	if !s.admitBrowser(w, r) {
 		return

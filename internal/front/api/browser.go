@@ -27,11 +27,15 @@ func (s *server) admitBrowser(w http.ResponseWriter, r *http.Request) bool {
 	}
 	switch {
 	case s.Verifier == nil && !s.isOurHost(r.Host):
-		refusePage(problem.New(problem.Forbidden, "without credentials a browser must call this node by its IP address, as localhost, or by its advertised name"))
+		refusePage(problem.New(problem.Forbidden, "without credentials a browser must call this node by its IP address, as localhost, by its advertised name, or at its public_url"))
 	case origin == "" && (site == "cross-site" || site == "same-site") && !isVisit(r):
 		refusePage(errOtherPage)
 	case origin == "" || origin == "http://"+r.Host && r.TLS == nil || origin == "https://"+r.Host:
 		return true
+	case site == "same-origin": // A proxy has changed the Host. No page can set this header.
+		return true
+	case r.Method == http.MethodGet && strings.HasPrefix(r.URL.Path, "/assets/"):
+		return true // They hold no data, and without its script a page could not show why it is refused.
 	case !s.isOurOrigin(origin):
 		refusePage(errOtherPage)
 	case r.Method == http.MethodOptions:
@@ -69,7 +73,7 @@ func insistOnTLS(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-var errOtherPage = problem.New(problem.Forbidden, "only the cluster's own pages may call it from a browser")
+var errOtherPage = problem.New(problem.Forbidden, "only the cluster's own pages may call it from a browser: behind a proxy, give the nodes its address as public_url")
 
 func first(values []string) string {
 	if len(values) == 0 {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -48,6 +49,8 @@ type member struct {
 	Site string `json:"site"`
 	Node string `json:"node"`
 	URL  string `json:"url,omitzero"`
+
+	PublicURL string `json:"public_url,omitzero" jsonschema:"of a proxy in front of it, and perhaps of other nodes too"`
 }
 
 type nodesAnswer struct {
@@ -61,7 +64,7 @@ func (s *server) findMembers() (members []member) {
 	ctx, cancel := context.WithTimeout(s.life, time.Second)
 	defer cancel()
 	for _, n := range s.node.Status(ctx).Nodes {
-		switch m := (member{n.Site, n.Node, n.URL}); {
+		switch m := (member{n.Site, n.Node, n.URL, s.PublicURLs[n.Site+"/"+n.Node]}); {
 		case m.URL == "":
 		case m.Site == s.node.Site() && m.Node == s.node.Name():
 			members = slices.Insert(members, 0, m)
@@ -104,7 +107,7 @@ func (r *recent[T]) get() T {
 
 func (s *server) owner(c *call) error {
 	owner := s.node.Owner(c.doc)
-	return c.reply(member{s.node.Site(), owner.Node, owner.URL})
+	return c.reply(member{Site: s.node.Site(), Node: owner.Node, URL: owner.URL})
 }
 
 // clusterAnswer is the status by site, without the shards.
@@ -250,5 +253,7 @@ func (s *server) origins() []string {
 	for _, m := range s.members.get() {
 		origins = append(origins, strings.TrimSuffix(m.URL, "/"))
 	}
-	return origins
+	origins = slices.AppendSeq(origins, maps.Values(s.PublicURLs))
+	slices.Sort(origins)
+	return slices.Compact(origins)
 }

@@ -30,6 +30,7 @@ func (c *call) download(what, contentType string, write func(io.Writer) error) e
 		return q.err
 	}
 	c.beginFile(contentType)
+	c.w.Header().Set("X-Accel-Buffering", "no") // or nginx would hold back what is flushed, and spool the rest to its disk
 	unfinished := conns.ResetUnlessFinished(c.r)
 	defer unfinished.Abandon()
 

@@ -94,6 +94,10 @@ func (s *server) reading(ctx context.Context) *dispatch.Request {
 
 // unrouted gives the mux's 404 and 405 the form of every other error.
 func (s *server) unrouted(w http.ResponseWriter, r *http.Request) {
+	if s.rejoinID(r) {
+		s.mux.ServeHTTP(w, r)
+		return
+	}
 	var allowed []string
 	for _, method := range []string{http.MethodGet, http.MethodPut, http.MethodPost, http.MethodDelete} {
 		if _, pattern := s.mux.Handler(&http.Request{Method: method, URL: r.URL}); pattern != "/" {

@@ -62,6 +62,7 @@ func (s *stream) flush() {
 
 // relayStream reads to the stream's end even if the agent has left, since only the end says what the call cost.
 func (c *call) relayStream(a *agent, response *http.Response, giveUp func()) error {
+	a.w.Header().Set("X-Accel-Buffering", "no") // or nginx would hold the words back until it had some kilobytes
 	c.begin(a, response)
 	a.send(nil)
 	s := &stream{call: c, agent: a, body: response.Body, silence: time.AfterFunc(longestCall, giveUp)}

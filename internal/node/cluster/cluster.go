@@ -19,12 +19,17 @@ import (
 
 // Cluster is the content of a cluster file.
 type Cluster struct {
-	PoolLimit  int64          `toml:"pool_limit"` // at the founding
-	PoolPeriod time.Duration  `toml:"pool_period"`
-	Memory     memory.Size    `toml:"memory,omitzero"` // of each node; zero leaves it to the node
-	SignOn     *signon.Config `toml:"sign_on,omitempty"`
-	Backup     *Backup        `toml:"backup,omitempty"`
-	Nodes      []Node         `toml:"node"`
+	PoolLimit  int64         `toml:"pool_limit"` // at the founding
+	PoolPeriod time.Duration `toml:"pool_period"`
+	Memory     memory.Size   `toml:"memory,omitzero"` // of each node; zero leaves it to the node
+	// PublicURL is where people reach every node that names none of its own, through a proxy.
+	PublicURL Origin `toml:"public_url,omitempty"`
+	// TrustedProxies are believed when they say, in X-Forwarded-For, whose request they pass on.
+	TrustedProxies []Network `toml:"trusted_proxies,omitempty"`
+
+	SignOn *signon.Config `toml:"sign_on,omitempty"`
+	Backup *Backup        `toml:"backup,omitempty"`
+	Nodes  []Node         `toml:"node"`
 }
 
 // Backup says where every node ships its changes. Its fields take what the flags --backup-to, --backup-key and --backup-keep do.
@@ -41,6 +46,8 @@ type Node struct {
 	// Peer is the address that other nodes dial, and URL the one that clients use.
 	Peer string `toml:"peer"`
 	URL  string `toml:"url,omitempty"`
+	// PublicURL is where people reach it through a proxy, which it may share with other nodes.
+	PublicURL Origin `toml:"public_url,omitempty"`
 	// Listen and PeerListen are what the node binds, if not the ports of URL and Peer: on loopback if that is their address, and else on every interface.
 	Listen     string `toml:"listen,omitempty"`
 	PeerListen string `toml:"peer_listen,omitempty"`

@@ -124,7 +124,7 @@ export type Waiting = rest.WaitingAnswer;
 /** The ETag of a matter that does not exist, and of the filing of a document that has never been refiled. */
 export const neverSet = '"0"';
 
-export type Node = Required<Pick<rest.Member, "site" | "url">>;
+export type Node = Required<Pick<rest.Member, "site" | "url">> & Pick<rest.Member, "public_url">;
 
 export type ClusterView = rest.ClusterAnswer;
 

@@ -125,7 +125,10 @@ export class Client {
   /** Learns the cluster's other nodes. */
   async discover(signal?: AbortSignal): Promise<void> {
     await this.persist(async (link) => {
-      const [self, ...others] = (await link.json<{ nodes: Node[] }>("/v1/nodes")).nodes;
+      const { nodes } = await link.json<{ nodes: Node[] }>("/v1/nodes");
+      // Whoever has come through a proxy may be unable to reach the nodes themselves.
+      const isProxied = nodes.some((node) => node.public_url === link.node.url);
+      const [self, ...others] = nodes.map((node) => ({ ...node, url: (isProxied && node.public_url) || node.url }));
       link.node.site = self.site;
       // The address that has just worked beats the one that the node gives for itself.
       if (link.node !== this.nodes[this.current]) return;

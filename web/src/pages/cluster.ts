@@ -61,10 +61,9 @@ function askSite<T>(client: Client, site: string, path: string): Promise<T> {
 async function askSites(client: Client): Promise<Views> {
   if (new Set(client.nodes.map((node) => node.site)).size < 3) await client.discover();
   const sites = [...new Set(client.nodes.map((node) => node.site))].sort();
-  const answers = sites.map(
-    async (site) => [site, await askSite<ClusterView>(client, site, "/v1/cluster").catch(() => undefined)] as const,
-  );
-  return new Map(await Promise.all(answers));
+  const answers = await Promise.all(sites.map((site) => askSite<ClusterView>(client, site, "/v1/cluster").catch(() => undefined)));
+  // Where sites share a load balancer, the one that answers need not be the one that was asked.
+  return new Map(sites.map((site) => [site, answers.find((view) => view?.site === site)]));
 }
 
 function askPool(client: Client, views: Views): Promise<Usage | Error> {

@@ -16,6 +16,7 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
+	"quillmesh.dev/quillmesh/internal/lab/labtest"
 	"quillmesh.dev/quillmesh/internal/node/backup/objects"
 )
 
@@ -35,40 +36,9 @@ type Server struct {
 func (s *Server) Pause()  { s.process.Signal(syscall.SIGSTOP) }
 func (s *Server) Resume() { s.process.Signal(syscall.SIGCONT) }
 
-// program installs the server if need be. A lock keeps the tests of two packages from doing so at once.
-func program(t testing.TB) string {
-	if path, err := exec.LookPath("weed"); err == nil {
-		return path
-	}
-	module, err := exec.Command("go", "env", "GOMOD").Output()
-	if err != nil {
-		t.Fatal(err)
-	}
-	root := filepath.Dir(strings.TrimSpace(string(module)))
-	path := filepath.Join(root, ".bin", "weed")
-	if _, err := os.Stat(path); err == nil {
-		return path
-	}
-	if _, err := exec.LookPath("micromamba"); err != nil {
-		t.Skip("this needs SeaweedFS: put weed on the PATH, or micromamba so that it can be installed")
-	}
-	lock, err := os.Open(filepath.Join(root, "Makefile"))
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer lock.Close()
-	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {
-		t.Fatal(err)
-	}
-	if out, err := exec.Command("make", "-C", root, "seaweedfs").CombinedOutput(); err != nil {
-		t.Fatalf("make seaweedfs: %v\n%s", err, out)
-	}
-	return path
-}
-
 // Start ends the server with the test.
 func Start(t testing.TB) *Server {
-	weed := program(t)
+	weed := labtest.Tool(t, "weed")
 	for attempt := 1; ; attempt++ { // Another test may take one of the ports first.
 		s, err := start(t, weed)
 		if err == nil {

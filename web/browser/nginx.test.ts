@@ -1,0 +1,77 @@
+// The editor behind real nginx, which sends each node its own address as the Host, speaks HTTP/1.0 to it, and buffers its answers.
+
+import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { resolve } from "node:path";
+import { type TestContext, test } from "node:test";
+import { eventually, launch, Person } from "./person";
+import { freePorts, startSecure, stop } from "./secure";
+
+function startNginx(t: TestContext, servers: string[]): void {
+  const dir = mkdtempSync(`${tmpdir()}/quillmesh-nginx-`);
+  const folders = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"].map((use) => `${use}_temp_path ${use};`).join(" ");
+  const settings = `daemon off; master_process off; pid nginx.pid; events {} http { access_log off; ${folders} ${servers.join(" ")} }`;
+  writeFileSync(`${dir}/nginx.conf`, settings);
+  const env = { PATH: `${process.env.PATH}:${resolve("../.bin")}` };
+  const nginx = spawn("nginx", ["-p", dir, "-c", "nginx.conf", "-e", "stderr"], { env, stdio: "ignore" });
+  t.after(async () => {
+    await stop(nginx);
+    rmSync(dir, { recursive: true });
+  });
+}
+
+const byDefault = (port: number, node: string) =>
+  `server { listen 127.0.0.1:${port}; location / { proxy_pass ${node}; proxy_ssl_protocols TLSv1.3; } }`;
+
+/** The slash after the node's URL also has nginx decode paths. */
+const compressing = (port: number, node: string) =>
+  byDefault(port, `${node}/`).replace("location", "gzip on; gzip_types *; gzip_min_length 0; location");
+
+test("people write together through nginx, and a page at a public URL fails over to another", async (t) => {
+  const browser = await launch();
+  t.after(() => browser.close());
+  const [unlisted, ...ports] = await freePorts(4);
+  const publicURLs = ports.map((port) => `http://127.0.0.1:${port}`);
+  const ofNodes = publicURLs.map((url) => `public_url = "${url}"`);
+  const { urls, nodes, issue } = await startSecure(t, "", {}, ofNodes);
+  startNginx(t, [byDefault(unlisted, urls[2]), ...ports.map((port, i) => compressing(port, urls[i]))]);
+
+  const [ada, rex] = [await Person.arrive(browser, "ignored"), await Person.arrive(browser, "ignored")];
+  const asked = new Set<string>();
+  ada.computer.on("request", (request) => asked.add(new URL(request.url()).origin));
+  const signIn = async ({ page }: Person, url: string, name: string) => {
+    await eventually(async () => assert.equal((await page.goto(url))?.status(), 200));
+    await page.fill(".question input", issue(name, "editor"));
+    await page.click(".question button");
+  };
+  const bothRead = (text: string) => eventually(async () => assert.deepEqual([await ada.text(), await rex.text()], [text, text]));
+
+  await eventually(async () => {
+    const listed = await fetch(`${publicURLs[0]}/v1/nodes`);
+    assert.equal((await listed.json()).nodes.length, 3);
+  });
+  await signIn(ada, publicURLs[0], "ada");
+  await ada.page.fill("input[placeholder]", "Lease");
+  await ada.page.click("text=Create");
+  await ada.indicates("saved");
+  await ada.type("One");
+
+  // Nobody has told the nodes of this proxy.
+  await eventually(async () => {
+    const headers = { Authorization: `Bearer ${issue("rex", "reader")}` };
+    assert.equal((await (await fetch(`http://127.0.0.1:${unlisted}/v1/docs/lease`, { headers })).json()).text, "One");
+  });
+  await signIn(rex, `http://127.0.0.1:${unlisted}/d/lease`, "rex");
+  await bothRead("One");
+  await rex.type("Clause ");
+  await bothRead("Clause One");
+
+  await stop(nodes[0]);
+  await ada.type(", two");
+  await ada.indicates("saved");
+  await bothRead("Clause One, two");
+  assert.ok(asked.size > 1 && [...asked].every((origin) => publicURLs.includes(origin)), [...asked].join(" "));
+  assert.deepEqual([...ada.troubles, ...rex.troubles], []);
+});
