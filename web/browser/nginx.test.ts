@@ -48,10 +48,10 @@ test("people write together through nginx, and a page at a public URL fails over
   };
   const bothRead = (text: string) => eventually(async () => assert.deepEqual([await ada.text(), await rex.text()], [text, text]));
 
-  await eventually(async () => {
-    const listed = await fetch(`${publicURLs[0]}/v1/nodes`);
-    assert.equal((await listed.json()).nodes.length, 3);
-  });
+  const headers = { Authorization: `Bearer ${issue("tester", "reader")}` };
+  const read = async (url: string) => (await fetch(url, { headers })).json();
+
+  await eventually(async () => assert.equal((await read(`${publicURLs[0]}/v1/nodes`)).nodes.length, 3));
   await signIn(ada, publicURLs[0], "ada");
   await ada.page.fill("input[placeholder]", "Lease");
   await ada.page.click("text=Create");
@@ -59,10 +59,7 @@ test("people write together through nginx, and a page at a public URL fails over
   await ada.type("One");
 
   // Nobody has told the nodes of this proxy.
-  await eventually(async () => {
-    const headers = { Authorization: `Bearer ${issue("rex", "reader")}` };
-    assert.equal((await (await fetch(`http://127.0.0.1:${unlisted}/v1/docs/lease`, { headers })).json()).text, "One");
-  });
+  await eventually(async () => assert.equal((await read(`http://127.0.0.1:${unlisted}/v1/docs/lease`)).text, "One"));
   await signIn(rex, `http://127.0.0.1:${unlisted}/d/lease`, "rex");
   await bothRead("One");
   await rex.type("Clause ");
