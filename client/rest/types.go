@@ -627,9 +627,10 @@ type MeAnswer struct {
 }
 
 type Member struct {
-	Site string `json:"site"`
-	Node string `json:"node"`
-	URL  string `json:"url,omitzero"`
+	Site      string `json:"site"`
+	Node      string `json:"node"`
+	URL       string `json:"url,omitzero"`
+	PublicURL string `json:"public_url,omitzero"` // of a proxy in front of it, and perhaps of other nodes too
 }
 
 type MemoryShare struct {

@@ -803,6 +803,8 @@ export interface MeAnswer {
 
 export interface Member {
   node: string;
+  /** of a proxy in front of it, and perhaps of other nodes too */
+  public_url?: string;
   site: string;
   url?: string;
 }

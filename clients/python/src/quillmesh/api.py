@@ -860,6 +860,7 @@ MeAnswer = TypedDict("MeAnswer", {
 
 Member = TypedDict("Member", {
     "node": str,
+    "public_url": NotRequired[str],
     "site": str,
     "url": NotRequired[str],
 })
