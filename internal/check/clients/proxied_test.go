@@ -238,7 +238,7 @@ func (s proxied) loadThePage() {
 		status               int
 	}{
 		{"GET", script, publicURL, 200},
-		{"PUT", "$doc-new", publicURL, 200},
+		{"PUT", "$doc-new", publicURL, 201},
 		{"GET", script, "http://unlisted.example.com", 200}, // so that the page can show the next refusal
 		{"PUT", "$doc-new", "http://unlisted.example.com", 403},
 	} {
