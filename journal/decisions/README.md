@@ -36,6 +36,7 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 - [Old versions stay on the disk](shelved-versions.md): when memory is short they lie in chunks of the image, and the contract's window is kept.
 - [Conflicts' details on the disk](details-on-disk.md): when memory is short they are only in the cold history. Why that does not help one large document.
 - [What comes back from the disk pushes no text out](stopovers.md): why a crowd of old bases stopped a node, and when the history's index reads versions.
+- [A busy text stays whole while memory is plentiful](busy-texts-stay-whole.md): why CPU rose as texts aged.
 - [Closed days of the pool's draws stay on the disk](closed-days-on-disk.md): a late op reads its day again.
 - [One busy document](one-busy-document.md): jobs that follow one another and answer for the text, an index on several cores, and the hot clause that is now the limit.
 - [Lighter scenes and quicker images](lighter-images.md): a seventh off Peak's heap, and a fifth off the engine's time.
@@ -133,6 +134,7 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 
 ## What clients meet
 
+- [Search across documents, and what needs me](search-across-documents.md): postings in a Pebble of their own, in the order of names, with every hit read from its text; why not bleve.
 - [Events](events.md): positions in the records and one encrypted cursor, in the place of a log of events; a miss that only real processes showed.
 - [Silent nodes](silent-nodes.md): a client leaves one only for a node that has just proved quicker.
 - [An edit's way through HTTP](api-edit-path.md): a strict parser, and bounded memory for slow clients.
@@ -146,6 +148,8 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 - [Walls and shares](walls.md): rules that never change, in the revocations' list, and why someone behind a wall is refused whatever is about all documents.
 - [One function for rights](one-function-for-rights.md): every route, list and replica asks the same decision.
 - [Matters](matters.md): settings in the policy list, why a change replaces by tag and depth, and 100,000 of them in a node.
+- [Caps](caps.md): allowances in memory, one granter, and a logged promise in place of logged grants.
+- [Bills](bills.md): a call keeps the rates of its time, and when a month is final.
 - [The details of a charge](charge-details.md): a time, a matter and four counts in the op that makes it.
 - [Single sign-on](sign-on.md): no state at the nodes, one ID for each login, and a key that cannot make an administrator.
 - [The audit log](audit-log.md): a stream for each process, and what a flood of refusals costs.
