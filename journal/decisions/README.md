@@ -218,6 +218,7 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 - [A guard for speed](speed-guard.md): counts of allocations and of statements for each edit, in place of a clock.
 - [Generated files](generated-clients.md): what is derived and written once on merging, and one generator for three clients.
 - [The list of documents](list-index.md): volumes of sorted lines, with exact lists for a search of names.
+- [Behind a proxy](proxies.md): what real nginx broke, and why the page chooses between public and private addresses.
 - [Speed work that is held back](held-back.md): admission, the index of titles and a shorter tail wait for the last wrong answers.
 
 ## Built, and not in the product

@@ -1,0 +1,26 @@
+# Behind a proxy
+
+Status: in the product.
+
+## The problem
+
+A trial behind nginx found a blank page, and an audit log with only the proxy's address. Our tests had only proxies that we had written, which do what we expect.
+So the tests came first: the clients' table, streams and the page through Debian's nginx 1.22. It was chosen over conda-forge's 1.31 as the one with which the trial had failed.
+
+| expected | found | mended by |
+| --- | --- | --- |
+| buffering | A model's stream gave nothing, not even its headers, for the 8 s that the test waited. Watches and events passed. | `X-Accel-Buffering: no` on those too, and on downloads |
+| a changed `Host` | 403 for the page's script, and for each write | `public_url`; believing `Sec-Fetch-Site: same-origin`; serving the script to any origin, without CORS |
+| decoded paths | 404 for an ID with a slash, which all our clients make. Only `quillmesh send` met it in the table, whose IDs are all like `root:1`. | a request that matches no route has its ID put together again |
+| HTTP/1.0, weak tags | nothing: they had been mended | |
+
+## The options
+
+- **`X-Forwarded-Host` in place of `public_url`.** nginx does not send it by default, and it cannot name the other sites' addresses, which the page needs to fail over.
+- **Setting each node's `url` to the proxy.** That works today for one node a proxy. But neighbours dial `url` to learn that a node has died, and `drain` must reach one node.
+- **Telling the public URLs in probes,** as `url` is. It needs a new field, and the cluster file already has them all.
+- **Letting the node choose which URLs to list.** With nginx's defaults, nothing in a request shows that it came through a proxy. The page knows its own address, so it chooses.
+- **`Forwarded` beside `X-Forwarded-For`.** A proxy that adds to one passes on a client's forgery of the other.
+- **TLS 1.2 from trusted proxies,** so that nginx 1.22 needs no setting at all. Not built: it weakens every node to save one line, and the bound on handshakes assumes 1.3. So "by default" in the tests has that one line.
+
+A node cannot mend nginx's limit of 1 MB on a body, or of 60 s on a silent answer. `deploy/nginx.conf` lifts both, and the tests run that very file.
