@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -31,7 +30,7 @@ func init() {
 		Short: "Run three sites on this machine, with a contract to edit",
 		Long: `Runs three sites on loopback, each node its own process, behind links of 40, 80 and 120 ms,
 with a generated document named "contract". Ctrl-C stops them all.`,
-		Example: "  quillmesh dev --agents 20\n  quillmesh dev cut northmoor    # in another terminal",
+		Example: "  quillmesh dev --agents 20\n  quillmesh dev --secure         # to try sharing and walls\n  quillmesh dev cut northmoor    # in another terminal",
 		Args:    cobra.NoArgs,
 		RunE:    func(cmd *cobra.Command, _ []string) error { return o.run(cmd) },
 	}
@@ -40,6 +39,9 @@ with a generated document named "contract". Ctrl-C stops them all.`,
 	cmd.PersistentFlags().BoolVar(&o.json, "json", false, "print the cluster's state as one line of JSON")
 	flags := cmd.Flags()
 	flags.StringVar(&o.Dir, "data", "", "keep disks and logs in this `folder` (default: a temporary one)")
+	// --secure shows roles, shares and walls. Off so that the first page and the first curl need no credential; turn it on to try those.
+	// See journal/decisions/dev-secure.md.
+	flags.BoolVar(&o.Secure, "secure", false, "ask for credentials, and print some for four people")
 	flags.IntVar(&o.Nodes, "nodes", 1, "nodes a site")
 	flags.IntVar(&o.agents, "agents", 0, "scripted agents that keep editing the contract")
 	flags.IntVar(&o.size, "size", 3_000_000, "the contract's length in characters")
@@ -89,11 +91,10 @@ func (o *devOptions) run(cmd *cobra.Command) (err error) {
 		return err
 	}
 	defer playground.Close()
-	o.print(cmd.OutOrStdout(), playground.State())
-	if !o.json {
-		url := playground.Cluster.Nodes[0].URL
-		fmt.Fprintf(cmd.OutOrStdout(), devHints, url, url, dev.Doc, o.portFlag(playground), url)
-		fmt.Fprintln(cmd.OutOrStdout(), strings.Join(playground.Providers, "\n"))
+	state := playground.State()
+	state.People = playground.People
+	if o.print(cmd.OutOrStdout(), state); !o.json {
+		o.hint(cmd.OutOrStdout(), playground)
 	}
 	playground.RunAgents(cmd.Context(), o.agents)
 	<-cmd.Context().Done()
@@ -108,6 +109,29 @@ Ask a model  go run ./examples/agent -url %s
 Stop it      Ctrl-C
 
 `
+
+const secureDevHints = `
+Edit it      %[1]s    (paste a credential; each tab can be another person)
+Administer   export QUILLMESH_URL=%[2]s QUILLMESH_CREDENTIAL=$(cat '%[3]s')
+Share it     quillmesh share %[4]s --name guest --role reader
+Wall it      quillmesh wall first --docs %[4]s --group litigation
+Break it     quillmesh dev cut northmoor%[5]s    (or heal, kill, restart, pause, resume, wipe)
+Stop it      Ctrl-C
+
+`
+
+func (o *devOptions) hint(out io.Writer, p *dev.Playground) {
+	urls := p.Cluster.Nodes.URLs()
+	for _, person := range p.People {
+		fmt.Fprintf(out, "\n%s: %s\n%s\n", person.Name, person.About, person.Credential)
+	}
+	if o.Secure {
+		fmt.Fprintf(out, secureDevHints, urls[0], strings.Join(urls, ","), p.People[0].File, dev.Doc, o.portFlag(p))
+	} else {
+		fmt.Fprintf(out, devHints, urls[0], urls[0], dev.Doc, o.portFlag(p), urls[0])
+	}
+	fmt.Fprintln(out, strings.Join(p.Providers, "\n"))
+}
 
 // portFlag is what another command must be given to find this playground.
 func (o *devOptions) portFlag(p *dev.Playground) string {
@@ -127,14 +151,10 @@ func (o *devOptions) command(action dev.Action) *cobra.Command {
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		args = append(args, "", "")
 		url := fmt.Sprintf("http://127.0.0.1:%d", dev.ControlPort(o.Port))
-		state, err := dev.Send(cmd.Context(), url, action.Name, dev.Order{Target: args[0], Other: args[1]})
+		// Heal waits, or a status straight afterwards would still say "down".
+		state, err := dev.Send(cmd.Context(), url, action.Name, dev.Order{Target: args[0], Other: args[1], Wait: action.Name == "heal"})
 		if err != nil {
 			return err
-		}
-		if action.Name == "heal" { // Or a status straight afterwards would still say "down".
-			ctx, cancel := context.WithTimeout(cmd.Context(), 5*time.Second)
-			defer cancel()
-			dev.AwaitLinks(ctx, state)
 		}
 		o.print(cmd.OutOrStdout(), state)
 		return nil

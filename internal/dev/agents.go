@@ -27,15 +27,17 @@ func (p *Playground) RunAgents(ctx context.Context, n int) {
 	var all sync.WaitGroup
 	for i := range n {
 		a := agent{client: p.clientAt(lab.Sites[i%3], fmt.Sprintf("agent-%d/%s", i+1, run)), prose: prose.New(mathrand.Uint64())}
+		a.reviewer = p.clientAt(lab.Sites[i%3], "")
 		all.Go(func() { a.work(ctx) })
 	}
 	all.Wait()
 }
 
 type agent struct {
-	client *client.Client
-	prose  prose.Writer
-	length int // of the document, when last seen
+	client   *client.Client
+	reviewer *client.Client // rejects what has become outdated, as no agent may
+	prose    prose.Writer
+	length   int // of the document, when last seen
 }
 
 func (a *agent) work(ctx context.Context) {
@@ -73,7 +75,7 @@ func (a *agent) revise(ctx context.Context) {
 	}
 	ack, err := a.client.Replace(ctx, Doc, r)
 	if err == nil && ack.State == client.StateOutdated {
-		a.client.Reject(ctx, Doc, ack.ID) // The playground has no security, and nobody else would clear these away.
+		a.reviewer.Reject(ctx, Doc, ack.ID) // Nobody else would clear these away.
 	}
 }
 

@@ -19,6 +19,9 @@ type State struct {
 	Control string      `json:"control"`
 	Sites   []Site      `json:"sites"`
 	Cuts    [][2]string `json:"cuts"` // the pairs of sites whose link is cut
+
+	// People is only in what "quillmesh dev" prints as it starts. The control endpoint never gives a credential.
+	People []Person `json:"people,omitempty"`
 }
 
 type Site struct {
@@ -37,6 +40,7 @@ type Node struct {
 type Order struct {
 	Target string `json:"target"` // a site or a node; for heal, "" means all
 	Other  string `json:"other"`  // for cut and heal, the far end of one link; "" means every link
+	Wait   bool   `json:"wait"`   // answer only once the nodes have noticed that their links are up
 }
 
 // An Action is one thing that the control endpoint does, at POST /<Name>.
@@ -87,9 +91,17 @@ func (c control) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case r.Method == http.MethodOptions:
 		return
 	case r.Method == http.MethodPost && action >= 0:
-		if err := c.obey(Actions[action], io.LimitReader(r.Body, 1<<10)); err != nil {
+		var order Order
+		err := json.NewDecoder(io.LimitReader(r.Body, 1<<10)).Decode(&order)
+		if err == nil || err == io.EOF {
+			err = c.obey(Actions[action], order)
+		}
+		if err != nil {
 			http.Error(w, err.Error(), http.StatusBadRequest)
 			return
+		}
+		if order.Wait {
+			c.awaitLinks(r.Context())
 		}
 	case r.Method != http.MethodGet || r.URL.Path != "/state":
 		http.NotFound(w, r)
@@ -101,11 +113,7 @@ func (c control) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 func byNumber(url string) string { return strings.Replace(url, "://localhost:", "://127.0.0.1:", 1) }
 
-func (c control) obey(action Action, body io.Reader) error {
-	var order Order
-	if err := json.NewDecoder(body).Decode(&order); err != nil && err != io.EOF {
-		return err
-	}
+func (c control) obey(action Action, order Order) error {
 	if order.Target == "" && action.Name == "heal" {
 		c.cluster.Heal()
 		return nil

@@ -8,9 +8,11 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"strings"
 	"time"
 
 	"quillmesh.dev/quillmesh/client"
+	"quillmesh.dev/quillmesh/internal/identity/auth"
 	"quillmesh.dev/quillmesh/internal/lab"
 	"quillmesh.dev/quillmesh/internal/prose"
 	"quillmesh.dev/quillmesh/internal/standin"
@@ -30,8 +32,13 @@ type Playground struct {
 	// Providers says where each provider's calls go, a sentence each.
 	Providers []string
 
-	server  *http.Server
-	standIn *standin.Provider
+	// People is empty unless the cluster is secure.
+	People []Person
+
+	credential string // the playground's own, which nobody is likely to revoke or to wall out
+	fronts     []*http.Server
+	server     *http.Server
+	standIn    *standin.Provider
 }
 
 // ControlPort is the control endpoint's port for a cluster whose clients' ports start at port.
@@ -49,15 +56,25 @@ func Start(ctx context.Context, config lab.Config, size int) (*Playground, error
 		l.Close()
 		return nil, err
 	}
+	if config.Secure {
+		p.addFronts(&config)
+	}
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
 	defer cancel()
 	if p.Cluster, err = lab.Start(ctx, config); err != nil {
 		l.Close()
-		p.standIn.Close()
+		p.closeOwnServers()
 		return nil, err
 	}
+	p.credential = p.Cluster.Credential("playground", auth.Administrator)
 	p.server = &http.Server{Handler: control{p.Cluster, p.Control}, ReadHeaderTimeout: 5 * time.Second}
 	go p.server.Serve(l)
+	if config.Secure {
+		if err := p.issueCredentials(config.Dir); err != nil {
+			p.Close()
+			return nil, err
+		}
+	}
 	if err := p.writeContract(ctx, size); err != nil {
 		p.Close()
 		return nil, fmt.Errorf("writing the contract: %w", err)
@@ -66,7 +83,7 @@ func Start(ctx context.Context, config lab.Config, size int) (*Playground, error
 }
 
 func (p *Playground) writeContract(ctx context.Context, size int) error {
-	c, err := client.New(client.Config{URLs: p.Cluster.Nodes.URLs()})
+	c, err := client.New(client.Config{URLs: p.Cluster.Nodes.URLs(), Credential: p.credential})
 	if err != nil {
 		return err
 	}
@@ -86,9 +103,13 @@ func (p *Playground) writeContract(ctx context.Context, size int) error {
 	return nil
 }
 
-// clientAt returns a client that stays at one site.
+// clientAt returns a client that stays at one site. With a writer such as "agent-1/x" it is that agent's, and otherwise the playground's own.
 func (p *Playground) clientAt(site, writer string) *client.Client {
-	c, err := client.New(client.Config{URLs: p.Cluster.Site(site).URLs(), Writer: writer})
+	credential := p.credential
+	if name, _, _ := strings.Cut(writer, "/"); name != "" {
+		credential = p.Cluster.Credential(name, auth.Agent)
+	}
+	c, err := client.New(client.Config{URLs: p.Cluster.Site(site).URLs(), Writer: writer, Credential: credential})
 	if err != nil {
 		panic(err) // The lab's own URLs are well formed.
 	}
@@ -103,5 +124,12 @@ func (p *Playground) State() State { return control{p.Cluster, p.Control}.state(
 func (p *Playground) Close() {
 	p.server.Close()
 	p.Cluster.Close()
+	p.closeOwnServers()
+}
+
+func (p *Playground) closeOwnServers() {
 	p.standIn.Close()
+	for _, front := range p.fronts {
+		front.Close()
+	}
 }
