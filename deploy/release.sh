@@ -19,7 +19,7 @@ for platform in "$@"; do
 done
 node web/package-client.mjs "$version" "$out"
 make wheel WHEEL_DIR="$out"
-cp deploy/quillmesh.service deploy/alerts.yml deploy/nginx.conf "$out"
+cp deploy/quillmesh.service deploy/alerts.yml deploy/dashboard.json deploy/nginx.conf "$out"
 
 cd "$out"
 sha256sum -- * >SHA256SUMS

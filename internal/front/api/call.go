@@ -32,6 +32,8 @@ type call struct {
 	// The answer has all that was acknowledged before asOf. If freshAfter is set, it must have all from before that.
 	asOf, freshAfter time.Time
 
+	stopwatch stopwatch
+
 	charged int // bytes counted against the credential
 	// detail is what a handler adds to the audit record of its call, such as a new limit. It is never text of a document.
 	detail string

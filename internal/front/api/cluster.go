@@ -77,7 +77,8 @@ func (s *server) findMembers() (members []member) {
 
 // recent keeps a value that is slow to find. After the first, no caller waits for it.
 type recent[T any] struct {
-	find func() T
+	find  func() T
+	lasts time.Duration
 
 	mu      sync.Mutex
 	value   T
@@ -85,15 +86,13 @@ type recent[T any] struct {
 	finding bool
 }
 
-const recentFor = time.Second
-
 func (r *recent[T]) get() T {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	switch {
 	case r.found.IsZero():
 		r.value, r.found = r.find(), time.Now()
-	case !r.finding && time.Since(r.found) > recentFor:
+	case !r.finding && time.Since(r.found) > r.lasts:
 		r.finding = true
 		go func() {
 			value := r.find()

@@ -40,7 +40,7 @@ func (r route) check() error {
 // handler applies a route's rules, in this order: the caller's bounds and right, the audit record, and freshness.
 // Each operation then gets its deadline from the call's request, and waits for that record if it changes anything.
 func (s *server) handler(route route) http.HandlerFunc {
-	refuse := refuserFor(route.pattern)
+	refuse, times := refuserFor(route.pattern), timesOf(route)
 	hasDoc, edits := strings.Contains(route.pattern, "{doc}"), isEdit(strings.TrimPrefix(route.pattern, "POST "))
 	_, streams := route.answer.(media)
 	serveMarked := func(c *call) error {
@@ -79,11 +79,13 @@ func (s *server) handler(route route) http.HandlerFunc {
 		return c.out.finish(s.serveAudited(route.audit, c, serveMarked))
 	}
 	return func(w http.ResponseWriter, r *http.Request) {
-		c := &call{w: w, r: r, needs: route.needs, changes: route.needs.changes(r.Method)}
-		if err := serve(c); err != nil {
+		c := &call{w: w, r: r, needs: route.needs, changes: route.needs.changes(r.Method), stopwatch: times.start()}
+		err := serve(c)
+		if err != nil {
 			s.recordRefusal(c, err)
 			refuse(w, err)
 		}
+		c.stopwatch.stop(err)
 	}
 }
 

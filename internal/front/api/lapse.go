@@ -98,7 +98,10 @@ type guardedWriter struct {
 
 func (w *guardedWriter) admit() error {
 	w.awaitRecord()
-	w.begun = w.begun || w.lapse == nil
+	if w.lapse == nil {
+		w.begun = true
+		w.call.stopwatch.stop(nil)
+	}
 	return w.lapse
 }
 

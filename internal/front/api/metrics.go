@@ -54,7 +54,7 @@ func (m *metricsPages) since(ctx context.Context, oldest time.Time) (metricsPage
 	var public, private bytes.Buffer
 	for _, family := range families {
 		part := &public
-		if strings.HasPrefix(family.GetName(), poolMetrics) {
+		if strings.HasPrefix(family.GetName(), poolMetrics) || family.GetName() == latencyMetric {
 			part = &private
 		}
 		if _, err := expfmt.MetricFamilyToText(part, family); err != nil {
@@ -86,6 +86,7 @@ func (s *server) metrics(c *call) error {
 	c.w.Write(page.public)
 	if trusted {
 		c.w.Write(page.private)
+		s.writeAgentsMetric(c)
 	}
 	return nil
 }
