@@ -64,7 +64,7 @@ func (v Conditional) SetCap(ctx context.Context, id string, limit *int64) (waiti
 
 // Prices reads a model's, with every change that has been answered anywhere.
 func (c *Client) Prices(ctx context.Context, model string) (found ModelPrices, etag ETag, err error) {
-	etag, err = c.get(ctx, pricesPath+"/"+url.PathEscape(model), fresh(), &found)
+	etag, err = c.get(ctx, pricesPath+"/"+idInPath(model), fresh(), &found)
 	return found, etag, err
 }
 
@@ -87,7 +87,7 @@ func (v Conditional) SetPrices(ctx context.Context, model string, prices []Price
 			return nil, err
 		}
 	}
-	return v.changePolicy(ctx, pricesPath+"/"+url.PathEscape(model), map[string][]Price{"prices": append([]Price{}, prices...)})
+	return v.changePolicy(ctx, pricesPath+"/"+idInPath(model), map[string][]Price{"prices": append([]Price{}, prices...)})
 }
 
 // allPages reads a list of settings to its end.

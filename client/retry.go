@@ -230,6 +230,18 @@ func encode(into *bytes.Buffer, v any) error {
 	return jsonv2.MarshalWrite(into, v, jsonv1.DefaultOptionsV1(), jsontext.EscapeForHTML(false), jsontext.AllowInvalidUTF8(false))
 }
 
+// idInPath puts a DEL, which a node drops, before each step of dots in an ID such as "ann/../../../lease".
+// A proxy that decodes paths would otherwise resolve them, and send the request to another document.
+func idInPath(id string) string {
+	steps := strings.Split(id, "/")
+	for i, step := range steps {
+		if len(steps) > 1 && (step == "." || step == "..") {
+			steps[i] = "\x7f" + step
+		}
+	}
+	return url.PathEscape(strings.Join(steps, "/"))
+}
+
 func docPath(doc string) string {
 	if strings.Trim(doc, ".") == "" { // as a path it would be redirected, and another answer taken for the document
 		return "/v1/docs/" + strings.Repeat("%2E", len(doc))

@@ -218,12 +218,12 @@ func (c *Client) Settle(ctx context.Context, doc, conflict, base, text string) (
 	if err != nil {
 		return "", err
 	}
-	return c.act(ctx, doc, "/conflicts/"+url.PathEscape(conflict)+"/settle", map[string]string{"id": id, "base": base, "text": text})
+	return c.act(ctx, doc, "/conflicts/"+idInPath(conflict)+"/settle", map[string]string{"id": id, "base": base, "text": text})
 }
 
 // Accept applies a suggestion, at most once, and returns a version that has it. Its refusals include AlreadyDecided and WordsChanged.
 func (c *Client) Accept(ctx context.Context, doc, suggestion string) (version string, err error) {
-	return c.act(ctx, doc, "/suggestions/"+url.PathEscape(suggestion)+"/accept", nil)
+	return c.act(ctx, doc, "/suggestions/"+idInPath(suggestion)+"/accept", nil)
 }
 
 // Reject discards a suggestion. It refunds nothing.
@@ -233,7 +233,7 @@ func (c *Client) Reject(ctx context.Context, doc, suggestion string) (version st
 
 // RejectBecause is Reject with a reason, which the suggestion's author finds in the History.
 func (c *Client) RejectBecause(ctx context.Context, doc, suggestion, reason string) (version string, err error) {
-	return c.act(ctx, doc, "/suggestions/"+url.PathEscape(suggestion)+"/reject", map[string]string{"reason": reason})
+	return c.act(ctx, doc, "/suggestions/"+idInPath(suggestion)+"/reject", map[string]string{"reason": reason})
 }
 
 // NewComment is about a range of the text at Base, or else it is a reply.
@@ -292,7 +292,7 @@ func (c *Client) DeleteComment(ctx context.Context, doc, remark string) error {
 }
 
 func remarkPath(doc, remark string) string {
-	return docPath(doc) + "/comments/" + url.PathEscape(remark)
+	return docPath(doc) + "/comments/" + idInPath(remark)
 }
 
 // Resolve marks a comment as dealt with.
@@ -306,7 +306,7 @@ func (c *Client) ReopenComment(ctx context.Context, doc, comment string) error {
 }
 
 func (c *Client) setResolved(ctx context.Context, doc, comment, action string) error {
-	path := docPath(doc) + "/comments/" + url.PathEscape(comment) + action
+	path := docPath(doc) + "/comments/" + idInPath(comment) + action
 	_, err := c.change(ctx, doc, request{method: http.MethodPost, path: path, query: url.Values{"key": {rand.Text()}}})
 	return err
 }

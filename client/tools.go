@@ -128,5 +128,5 @@ func (c *Client) ReserveWithID(ctx context.Context, doc, id string, tokens int64
 
 // Release returns a hold that will not be used. An administrator may release anyone's.
 func (c *Client) Release(ctx context.Context, doc, reservation string) error {
-	return c.call(ctx, request{method: http.MethodDelete, path: docPath(doc) + "/reservations/" + url.PathEscape(reservation), leavesDocument: true}, nil)
+	return c.call(ctx, request{method: http.MethodDelete, path: docPath(doc) + "/reservations/" + idInPath(reservation), leavesDocument: true}, nil)
 }

@@ -49,7 +49,7 @@ type Received struct {
 	Warning  string `json:"warning"`
 }
 
-func turnPath(doc, turn string) string { return docPath(doc) + "/turns/" + url.PathEscape(turn) }
+func turnPath(doc, turn string) string { return docPath(doc) + "/turns/" + idInPath(turn) }
 
 // Send records a turn, and gives its ID and its version. TurnFile then gives the file. After an error, send it again under that ID.
 func (c *Client) Send(ctx context.Context, doc string, s Sending) (turn Turn, err error) {
@@ -130,5 +130,5 @@ func (c *Client) Counter(ctx context.Context, doc, base, suggestion, old, text s
 		Old  string `json:"old"`
 		Text string `json:"text"`
 	}{"", base, old, text}
-	return c.post(ctx, doc, "/suggestions/"+url.PathEscape(suggestion)+"/counter", &body.ID, base, &body)
+	return c.post(ctx, doc, "/suggestions/"+idInPath(suggestion)+"/counter", &body.ID, base, &body)
 }

@@ -12,6 +12,7 @@ So the tests came first: the clients' table, streams and the page through Debian
 | buffering | A model's stream gave nothing, not even its headers, for the 8 s that the test waited. Watches and events passed. | `X-Accel-Buffering: no` on those too, and on downloads |
 | a changed `Host` | 403 for the page's script, and for each write | `public_url`; believing `Sec-Fetch-Site: same-origin`; serving the script to any origin, without CORS |
 | decoded paths | 404 for an ID with a slash, which all our clients make. Only `quillmesh send` met it in the table, whose IDs are all like `root:1`. | a request that matches no route has its ID put together again |
+| (not expected) | nginx also resolves dots once it has decoded a path. An administrator who deleted the comment `root/../../../lease` erased `lease`. | Clients put a DEL before such dots, and nodes drop it. Refusing such IDs would break the API, and miss those that are stored. The NUL that guards a bare `..` is refused by nginx. |
 | HTTP/1.0, weak tags | nothing: they had been mended | |
 
 ## The options

@@ -98,6 +98,7 @@ func TestStreamsIDsAndPagesPassThroughNginx(t *testing.T) {
 		play(setup.name+"/a model's stream", front, proxied.streamFromModels)
 		play(setup.name+"/MCP", front, proxied.callATool)
 		play(setup.name+"/IDs with slashes", front, proxied.useSlashes)
+		play(setup.name+"/IDs with dots", front, proxied.useDots)
 		play(setup.name+"/downloads", front, proxied.download)
 		play(setup.name+"/a page", front, proxied.loadThePage)
 	}
@@ -215,10 +216,21 @@ func (s proxied) useSlashes() {
 	s.send(`POST $doc/replace {"id":"root/a b?%/c:2","base":"$base","old":"30","new":"60","mode":"suggest"}`)
 	s.send(`POST $doc/suggestions/root%2Fa%20b%3F%25%2Fc:2/accept`)
 	s.must(s.client().Release(s.context(), s.Doc, s.send(`POST $doc/reservations {"id":"root/tab:3","tokens":7,"ttl_ms":600000}`).Reservation))
+	s.send(`GET /v1/pool/prices/vendor%2Fmodel`)
 	for path, want := range map[string]string{text: "Pay in 60 days.", comments: `"comments":[]`, budget: `"used":0`} {
 		if got := s.send("GET " + path); !strings.Contains(got.Body, want) {
 			s.Errorf("%s lacks %s: %v", path, want, got)
 		}
+	}
+}
+
+// useDots has an ID that nginx, if it decodes the path and then resolves its dots, would turn into the document's own path.
+func (s proxied) useDots() {
+	id := "root/../../../" + s.Doc
+	s.send(`POST $doc/comments {"id":"` + id + `","base":"$base","from":0,"to":3,"text":"Why?"}`)
+	s.must(s.client().DeleteComment(s.context(), s.Doc, id))
+	if left := s.send("GET " + comments); !strings.Contains(left.Body, `"comments":[]`) {
+		s.Errorf("the comments are %v", left)
 	}
 }
 

@@ -42,6 +42,7 @@ func (r route) check() error {
 func (s *server) handler(route route) http.HandlerFunc {
 	refuse, times := refuserFor(route.pattern), timesOf(route)
 	hasDoc, edits := strings.Contains(route.pattern, "{doc}"), isEdit(strings.TrimPrefix(route.pattern, "POST "))
+	withID, hasID := idRouteOf(route.pattern)
 	_, streams := route.answer.(media)
 	serveMarked := func(c *call) error {
 		if err := s.markFreshness(c, route.fresh); err != nil {
@@ -55,6 +56,9 @@ func (s *server) handler(route route) http.HandlerFunc {
 		}
 		defer c.leave()
 		c.who.connection = connectionOf(c.r)
+		if hasID {
+			withID.dropDotGuards(c.r)
+		}
 		if hasDoc {
 			c.doc = c.r.PathValue("doc")
 			if err := checkName("document", c.doc); err != nil {

@@ -3,7 +3,7 @@ package api
 import (
 	"net/http"
 	"net/netip"
-	"net/url"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -40,15 +40,28 @@ func addressIn(hop string) netip.Addr {
 	return address.Unmap().WithZone("")
 }
 
-// An idRoute is a route with an ID in its path, such as POST /v1/docs/{doc}/comments/{id}/resolve.
-type idRoute struct{ method, list, action string }
+// An idRoute has an ID in its path, which unlike a name may have a slash: POST /v1/docs/{doc}/comments/{id}/resolve.
+type idRoute struct {
+	method   string
+	before   []string // the steps
+	wildcard string
+	after    string
+}
 
-// idRoutesOf gives their parts.
+var idPattern = regexp.MustCompile(`^(\w+) (/v1/docs/\{doc\}/\w+|/v1/pool/prices)/\{(id|reservation|model)\}(.*)$`)
+
+func idRouteOf(pattern string) (_ idRoute, hasID bool) {
+	parts := idPattern.FindStringSubmatch(pattern)
+	if parts == nil {
+		return idRoute{}, false
+	}
+	return idRoute{parts[1], strings.Split(parts[2], "/"), parts[3], parts[4]}, true
+}
+
 func idRoutesOf(routes []route) (found []idRoute) {
 	for _, r := range routes {
-		method, rest, isOfDoc := strings.Cut(r.pattern, " /v1/docs/{doc}/")
-		if list, action, hasID := strings.Cut(strings.Replace(rest, "{reservation}", "{id}", 1), "{id}"); isOfDoc && hasID {
-			found = append(found, idRoute{method, list, action})
+		if route, hasID := idRouteOf(r.pattern); hasID {
+			found = append(found, route)
 		}
 	}
 	return found
@@ -58,15 +71,23 @@ func idRoutesOf(routes []route) (found []idRoute) {
 // of the path, and our own clients' IDs have one. If that explains the request, it puts the %2F back, and returns true.
 // The method and the last step leave only one reading.
 func (s *server) rejoinID(r *http.Request) bool {
-	path, isOfDoc := strings.CutPrefix(r.URL.EscapedPath(), "/v1/docs/")
-	doc, rest, _ := strings.Cut(path, "/")
+	fits := func(step, pattern string) bool { return step == pattern || pattern == "{doc}" }
 	for _, route := range s.idRoutes {
-		inList, hasList := strings.CutPrefix(rest, route.list)
-		id, hasAction := strings.CutSuffix(inList, route.action)
-		if isOfDoc && hasList && hasAction && r.Method == route.method && strings.Contains(id, "/") {
-			r.URL.RawPath = "/v1/docs/" + doc + "/" + route.list + strings.ReplaceAll(id, "/", url.PathEscape("/")) + route.action
+		steps := strings.SplitN(r.URL.EscapedPath(), "/", len(route.before)+1)
+		before, rest := steps[:len(steps)-1], steps[len(steps)-1]
+		id, hasEnd := strings.CutSuffix(rest, route.after)
+		if r.Method == route.method && hasEnd && strings.Contains(id, "/") && slices.EqualFunc(before, route.before, fits) {
+			r.URL.RawPath = strings.Join(before, "/") + "/" + strings.ReplaceAll(id, "/", "%2F") + route.after
 			return true
 		}
 	}
 	return false
+}
+
+// dotGuard is in no ID. Such a proxy also resolves the dots in "ann/../../../lease", so that to delete that comment would erase
+// a document. So our clients put this before each step of dots in an ID that has a slash. It is not NUL, which nginx refuses.
+const dotGuard = "\x7f"
+
+func (route idRoute) dropDotGuards(r *http.Request) {
+	r.SetPathValue(route.wildcard, strings.ReplaceAll(r.PathValue(route.wildcard), dotGuard+".", "."))
 }

@@ -229,5 +229,8 @@ class Client(Calls):
 
 
 def _escape(step: str) -> str:
-    """httpx would resolve a step of dots, and so ask for another path."""
-    return step.replace(".", "%2E") if step in (".", "..") else quote(step, safe="")
+    """httpx would resolve a step of dots, and so ask for another path. So would a proxy that decodes "ann/../lease",
+    unless the dots follow a DEL, which a node drops."""
+    if step in (".", ".."):
+        return step.replace(".", "%2E")
+    return quote("/".join("\x7f" + part if part in (".", "..") else part for part in step.split("/")), safe="")
