@@ -81,6 +81,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Over nine tenths of today's pool is spent or held. See quillmesh pool and quillmesh holds, or raise it with quillmesh limit.
+      # Prometheus gets this metric only as a reader of every document, with no wall against it.
       - alert: QuillmeshAgentSpendingFast
         expr: deriv(quillmesh_pool_agent_spent_tokens{agent!=""}[1m]) * 3600 > ignoring (agent) group_left quillmesh_pool_limit_tokens
         for: 30s

@@ -68,4 +68,5 @@ test("a comparison pairs lines though none occurs only once", () => {
 test("an ID that looks like a step of a path stays in the path", () => {
   const sent = (id: string) => new URL(`http://node/suggestions/${idInPath(id)}/accept`).pathname.split("/")[2];
   assert.deepEqual([".", "..", "...", "a/b"].map(sent), ["%00.", "%00..", "...", "a%2Fb"]);
+  assert.equal(sent("a/../..b/."), "a%2F%7F..%2F..b%2F%7F.");
 });

@@ -7,6 +7,7 @@ import httpx
 import pytest
 
 from quillmesh import Client, Draft, Refused, Unavailable
+from quillmesh.client import _escape
 
 
 @dataclass
@@ -87,6 +88,10 @@ def test_a_rewrite_waits_for_its_decision(script: Script) -> None:
 def test_a_name_cannot_lead_to_another_path(script: Script) -> None:
     script.client(ack("applied")).accept("..", "a/b?c")
     assert script.requests[0].url.raw_path == b"/v1/docs/%2E%2E/suggestions/a%2Fb%3Fc/accept"
+
+
+def test_a_proxy_cannot_resolve_the_dots_in_an_id() -> None:
+    assert _escape("a/../..b/.") == "a%2F%7F..%2F..b%2F%7F."
 
 
 def test_a_watch_from_too_old_a_version_starts_over_unless_it_has_a_range(script: Script) -> None:

@@ -161,7 +161,7 @@ func checkWhoSeesWhat(c labtest.Client) {
 	if raised := c.Do(node, c.Admin, "PUT /v1/admin/walls/w", `{"docs":["merger"],"names":["walled"]}`); raised.Status/100 != 2 {
 		c.Fatal(raised)
 	}
-	c.Eventually("the sum at this node", func() bool { return strings.Contains(c.Do(node, c.Admin, "GET /metrics", "").Body, "drafter") })
+	c.Eventually("the wall", func() bool { return c.Do(node, walled, "GET /v1/docs/merger", "").Status == 403 })
 	for who, caller := range map[string]struct {
 		credential     string
 		routes, agents bool

@@ -13,7 +13,10 @@ const namedAgents = 20
 // agentsWait is the longest that a page of metrics waits for a new sum, before it gives the last.
 const agentsWait = 250 * time.Millisecond
 
-var agentSpent = prometheus.NewDesc(poolMetrics+"agent_spent_tokens",
+// agentMetric adds up every document, so it would show what is done behind a wall. It needs the right that GET /v1/pool/usage does.
+const agentMetric = poolMetrics + "agent_spent_tokens"
+
+var agentSpent = prometheus.NewDesc(agentMetric,
 	"Today's charges of the agents that have spent most. The series with no agent has all the others'.", []string{"agent"}, nil)
 
 // agentMetrics lets an alert name an agent. Pages are collected one at a time, so it needs no lock.

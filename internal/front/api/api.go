@@ -56,7 +56,6 @@ type server struct {
 	policy       Policy
 	audit        AuditLog
 	metricsPages *metricsPages
-	agentsMetric *recent[agentsMetric]
 
 	bodies        *memory.Pool
 	wallsUnderWay *memory.Pool
@@ -114,8 +113,7 @@ func assemble(ctx context.Context, n Node, table *dispatch.Table, debts gateway.
 	s.gateway = gateway.New(ctx, n.Site()+"/"+n.Name(), debts, n.Answers(), options.Providers)
 	s.audit = n.Audit()
 	s.metricsPages = newMetricsPages(s.gatherer())
-	s.agentsMetric = s.newAgentsMetric()
-	s.members = &recent[[]member]{find: s.findMembers, lasts: time.Second}
+	s.members = &recent[[]member]{find: s.findMembers}
 	s.description = sync.OnceValues(s.encodeDescription)
 	s.mux, s.idRoutes = s.newMux(), idRoutesOf(s.routes())
 	n.Listen(s.cursors.hear)

@@ -77,8 +77,7 @@ func (s *server) findMembers() (members []member) {
 
 // recent keeps a value that is slow to find. After the first, no caller waits for it.
 type recent[T any] struct {
-	find  func() T
-	lasts time.Duration
+	find func() T
 
 	mu      sync.Mutex
 	value   T
@@ -86,13 +85,15 @@ type recent[T any] struct {
 	finding bool
 }
 
+const recentFor = time.Second
+
 func (r *recent[T]) get() T {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	switch {
 	case r.found.IsZero():
 		r.value, r.found = r.find(), time.Now()
-	case !r.finding && time.Since(r.found) > r.lasts:
+	case !r.finding && time.Since(r.found) > recentFor:
 		r.finding = true
 		go func() {
 			value := r.find()

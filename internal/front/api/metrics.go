@@ -20,8 +20,8 @@ const (
 
 // metricsPage is one collection, as Prometheus text.
 type metricsPage struct {
-	begun           time.Time
-	public, private []byte
+	begun                    time.Time
+	public, private, byAgent []byte
 }
 
 // metricsPages collects one page at a time, and shares it among all who were waiting.
@@ -51,17 +51,19 @@ func (m *metricsPages) since(ctx context.Context, oldest time.Time) (metricsPage
 	if err != nil {
 		return metricsPage{}, err
 	}
-	var public, private bytes.Buffer
+	var public, private, byAgent bytes.Buffer
 	for _, family := range families {
 		part := &public
-		if strings.HasPrefix(family.GetName(), poolMetrics) || family.GetName() == latencyMetric {
+		if name := family.GetName(); name == agentMetric {
+			part = &byAgent
+		} else if strings.HasPrefix(name, poolMetrics) || name == latencyMetric {
 			part = &private
 		}
 		if _, err := expfmt.MetricFamilyToText(part, family); err != nil {
 			return metricsPage{}, err
 		}
 	}
-	m.latest = metricsPage{begun, public.Bytes(), private.Bytes()}
+	m.latest = metricsPage{begun, public.Bytes(), private.Bytes(), byAgent.Bytes()}
 	return m.latest, nil
 }
 
@@ -86,7 +88,9 @@ func (s *server) metrics(c *call) error {
 	c.w.Write(page.public)
 	if trusted {
 		c.w.Write(page.private)
-		s.writeAgentsMetric(c)
+	}
+	if trusted && who.permit(toReadAll, "") == nil {
+		c.w.Write(page.byAgent)
 	}
 	return nil
 }
