@@ -29,6 +29,19 @@ const byDefault = (port: number, node: string) =>
 const compressing = (port: number, node: string) =>
   byDefault(port, `${node}/`).replace("location", "gzip on; gzip_types *; gzip_min_length 0; location");
 
+async function signIn({ page }: Person, url: string, credential: string): Promise<void> {
+  await eventually(async () => assert.equal((await page.goto(url))?.status(), 200));
+  await page.fill(".question input", credential);
+  await page.click(".question button");
+}
+
+async function beginLease(person: Person): Promise<void> {
+  await person.page.fill("input[placeholder]", "Lease");
+  await person.page.click("text=Create");
+  await person.indicates("saved");
+  await person.type("One");
+}
+
 test("people write together through nginx, and a page at a public URL fails over to another", async (t) => {
   const browser = await launch();
   t.after(() => browser.close());
@@ -41,26 +54,18 @@ test("people write together through nginx, and a page at a public URL fails over
   const [ada, rex] = [await Person.arrive(browser, "ignored"), await Person.arrive(browser, "ignored")];
   const asked = new Set<string>();
   ada.computer.on("request", (request) => asked.add(new URL(request.url()).origin));
-  const signIn = async ({ page }: Person, url: string, name: string) => {
-    await eventually(async () => assert.equal((await page.goto(url))?.status(), 200));
-    await page.fill(".question input", issue(name, "editor"));
-    await page.click(".question button");
-  };
   const bothRead = (text: string) => eventually(async () => assert.deepEqual([await ada.text(), await rex.text()], [text, text]));
 
   const headers = { Authorization: `Bearer ${issue("tester", "reader")}` };
   const read = async (url: string) => (await fetch(url, { headers })).json();
 
   await eventually(async () => assert.equal((await read(`${publicURLs[0]}/v1/nodes`)).nodes.length, 3));
-  await signIn(ada, publicURLs[0], "ada");
-  await ada.page.fill("input[placeholder]", "Lease");
-  await ada.page.click("text=Create");
-  await ada.indicates("saved");
-  await ada.type("One");
+  await signIn(ada, publicURLs[0], issue("ada", "editor"));
+  await beginLease(ada);
 
   // Nobody has told the nodes of this proxy.
   await eventually(async () => assert.equal((await read(`http://127.0.0.1:${unlisted}/v1/docs/lease`)).text, "One"));
-  await signIn(rex, `http://127.0.0.1:${unlisted}/d/lease`, "rex");
+  await signIn(rex, `http://127.0.0.1:${unlisted}/d/lease`, issue("rex", "editor"));
   await bothRead("One");
   await rex.type("Clause ");
   await bothRead("Clause One");
@@ -71,4 +76,31 @@ test("people write together through nginx, and a page at a public URL fails over
   await bothRead("Clause One, two");
   assert.ok(asked.size > 1 && [...asked].every((origin) => publicURLs.includes(origin)), [...asked].join(" "));
   assert.deepEqual([...ada.troubles, ...rex.troubles], []);
+});
+
+test("one balancer can send each of a page's requests to another site", async (t) => {
+  const browser = await launch();
+  t.after(() => browser.close());
+  const [port] = await freePorts(1);
+  const publicURL = `http://127.0.0.1:${port}`;
+  const { urls, nodes, issue } = await startSecure(t, "", {}, Array(3).fill(`public_url = "${publicURL}"`));
+  const headers = { Authorization: `Bearer ${issue("tester", "reader")}` };
+  const read = async (path: string) => (await fetch(publicURL + path, { headers })).json();
+  const upstream = `upstream all { ${urls.map((url) => `server ${new URL(url).host} max_fails=0;`).join(" ")} }`;
+  startNginx(t, [upstream, byDefault(port, "https://all")]);
+  await eventually(async () => {
+    for (const _ of urls) assert.equal((await read("/v1/nodes")).nodes.length, 3);
+  });
+
+  const ada = await Person.arrive(browser, "ignored");
+  await signIn(ada, `${publicURL}/cluster`, issue("ada", "editor"));
+  await eventually(async () => assert.equal(await ada.page.locator(".site:not(.down)").count(), 3));
+  await ada.page.goto(publicURL);
+  await beginLease(ada);
+  await stop(nodes[0]);
+  await ada.type(", two");
+  await ada.indicates("saved");
+  await eventually(async () => assert.equal((await read("/v1/docs/lease")).text, "One, two"));
+  assert.equal(await ada.text(), "One, two");
+  assert.deepEqual(ada.troubles, []);
 });

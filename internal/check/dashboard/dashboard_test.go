@@ -21,7 +21,7 @@ import (
 
 // scraping is what docs/operations.md advises.
 const scraping = `
-global: {scrape_interval: 500ms}
+global: {scrape_interval: 2s}
 scrape_configs:
   - job_name: quillmesh
     scheme: https
@@ -95,7 +95,7 @@ func (p prometheus) query(expression string) (found []series) {
 func TestEveryPanelShowsWhatTheClusterDid(t *testing.T) {
 	const oneWay = 30 * time.Millisecond
 	delays := lab.Triangle(oneWay, oneWay, oneWay)
-	c := labtest.StartWithClient(t, lab.Config{Secure: true, Delays: &delays})
+	c := labtest.StartWithClient(t, lab.Config{Secure: true, Delays: &delays, PoolPeriod: 1000 * 24 * time.Hour})
 	p, node := startPrometheus(c), c.Nodes[0]
 	var dashboard struct {
 		Panels []struct {
@@ -145,7 +145,7 @@ func TestEveryPanelShowsWhatTheClusterDid(t *testing.T) {
 			shown["Today's spend by agent: drafter"] == 700 && shown["Today's spend by agent: checker"] == 50 &&
 			shown["Acknowledgement of an edit: median"] > 0.05 && shown["Errors by route: read refused"] > 0 // An edit takes a round trip at least.
 	}
-	for deadline := time.Now().Add(2 * time.Minute); ; time.Sleep(300 * time.Millisecond) {
+	for deadline := time.Now().Add(2 * time.Minute); ; time.Sleep(time.Second) {
 		if empty := look(); empty == "" && isRight() {
 			break
 		} else if time.Now().After(deadline) {
