@@ -219,6 +219,8 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 - [Generated files](generated-clients.md): what is derived and written once on merging, and one generator for three clients.
 - [The list of documents](list-index.md): volumes of sorted lines, with exact lists for a search of names.
 - [Behind a proxy](proxies.md): what real nginx broke, and why the page chooses between public and private addresses.
+- [Trying security in one command](dev-secure.md): secure nodes behind plain proxies on loopback.
+- [Latency by route, and a dashboard](route-metrics.md): what is timed, and who may see it.
 - [Speed work that is held back](held-back.md): admission, the index of titles and a shorter tail wait for the last wrong answers.
 
 ## Built, and not in the product
