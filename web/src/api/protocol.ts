@@ -132,7 +132,7 @@ export type SpendRow = rest.SpendAnswer["rows"][number];
 /** The ETag of a matter that does not exist, and of the filing of a document that has never been refiled. */
 export const neverSet = '"0"';
 
-export type Node = Required<Pick<rest.Member, "site" | "url">>;
+export type Node = Required<Pick<rest.Member, "site" | "url">> & Pick<rest.Member, "public_url">;
 
 export type ClusterView = rest.ClusterAnswer;
 

@@ -917,6 +917,7 @@ MeAnswer = TypedDict("MeAnswer", {
 
 Member = TypedDict("Member", {
     "node": str,
+    "public_url": NotRequired[str],
     "site": str,
     "url": NotRequired[str],
 })
