@@ -40,8 +40,9 @@ func (r route) check() error {
 // handler applies a route's rules, in this order: the caller's bounds and right, the audit record, and freshness.
 // Each operation then gets its deadline from the call's request, and waits for that record if it changes anything.
 func (s *server) handler(route route) http.HandlerFunc {
-	refuse := refuserFor(route.pattern)
+	refuse, times := refuserFor(route.pattern), timesOf(route)
 	hasDoc, edits := strings.Contains(route.pattern, "{doc}"), isEdit(strings.TrimPrefix(route.pattern, "POST "))
+	withID, hasID := idRouteOf(route.pattern)
 	_, streams := route.answer.(media)
 	serveMarked := func(c *call) error {
 		if err := s.markFreshness(c, route.fresh); err != nil {
@@ -55,6 +56,9 @@ func (s *server) handler(route route) http.HandlerFunc {
 		}
 		defer c.leave()
 		c.who.connection = connectionOf(c.r)
+		if hasID {
+			withID.dropDotGuards(c.r)
+		}
 		if hasDoc {
 			c.doc = c.r.PathValue("doc")
 			if err := checkName("document", c.doc); err != nil {
@@ -79,11 +83,13 @@ func (s *server) handler(route route) http.HandlerFunc {
 		return c.out.finish(s.serveAudited(route.audit, c, serveMarked))
 	}
 	return func(w http.ResponseWriter, r *http.Request) {
-		c := &call{w: w, r: r, needs: route.needs, changes: route.needs.changes(r.Method)}
-		if err := serve(c); err != nil {
+		c := &call{w: w, r: r, needs: route.needs, changes: route.needs.changes(r.Method), stopwatch: times.start()}
+		err := serve(c)
+		if err != nil {
 			s.recordRefusal(c, err)
 			refuse(w, err)
 		}
+		c.stopwatch.stop(err)
 	}
 }
 
@@ -94,6 +100,10 @@ func (s *server) reading(ctx context.Context) *dispatch.Request {
 
 // unrouted gives the mux's 404 and 405 the form of every other error.
 func (s *server) unrouted(w http.ResponseWriter, r *http.Request) {
+	if s.rejoinID(r) {
+		s.mux.ServeHTTP(w, r)
+		return
+	}
 	var allowed []string
 	for _, method := range []string{http.MethodGet, http.MethodPut, http.MethodPost, http.MethodDelete} {
 		if _, pattern := s.mux.Handler(&http.Request{Method: method, URL: r.URL}); pattern != "/" {

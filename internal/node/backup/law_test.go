@@ -253,3 +253,55 @@ func TestEveryCutMissingSwappedOrAlteredObjectIsNamed(t *testing.T) {
 	}
 	must(t, w.verify())
 }
+
+// After a power cut, new bases may take an hour.
+func TestAnErasureIsShippedThoughItsShardHasNoNewBaseYet(t *testing.T) {
+	const doc = "misfiled"
+	w, shard := newWorld(t, time.Hour, 1<<20), mesh.ShardOf(doc)
+	key := replica.Documents(nil, shard).Data.Within(doc).Key(1)
+	for _, s := range w.sites {
+		must(t, s.disk.Commit(kv.Batch{{Key: key, Value: []byte("words")}}))
+	}
+	w.shipAll()
+	for _, s := range w.sites {
+		s.open()
+		must(t, replica.EraseStopped(s.disk, shard, []string{doc}))
+		s.ship(0)
+	}
+	_, disk, err := w.restore("a", time.Time{})
+	must(t, err)
+	if text, _ := disk.Get(key); text != nil {
+		t.Errorf("the restore has %q", text)
+	}
+}
+
+func TestANodeSaysThatNoOtherSiteSharesItsStore(t *testing.T) {
+	s := newWorld(t, time.Hour, 1<<20).sites[0]
+	s.ship(0)
+	if _, err := tend(t.Context(), s.config, s.cutter.run, timeOf(s.now.Load())); err != errAlone {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestExpirySparesTheStartOfABaseThatIsNotWholeYet(t *testing.T) {
+	w := newWorld(t, time.Hour, 1<<20)
+	s := w.sites[0]
+	for i := range 5 {
+		s.set(0, fmt.Sprint(i), "value")
+	}
+	w.sites[1].ship(0)
+	for range 3 {
+		s.ship(1)
+	}
+	s.tend()
+	w.shipAll()
+	s.wantRestored(0)
+}
+
+func TestACommitThatDoesNotFitInTheTapIsMadeUpForByANewBase(t *testing.T) {
+	w := newWorld(t, time.Hour, 4000)
+	w.shipAll()
+	w.sites[0].set(2, "large", strings.Repeat("x", 5000))
+	w.shipAll()
+	w.sites[0].wantRestored(2)
+}

@@ -97,12 +97,14 @@ type site struct {
 	disk      *store.Store
 	source    Source
 	full      Parts
+	restored  string
 	cutter    *cutter
 }
 
 const testCluster = 7
 
 func newWorld(t *testing.T, keep time.Duration, limit int) *world {
+	//lint:ignore SA1019 These tests make thousands of pieces, which take far longer with a hybrid key.
 	key, err := age.GenerateX25519Identity()
 	must(t, err)
 	w := &world{T: t, store: &memory{objects: map[string][]byte{}}}
@@ -131,7 +133,8 @@ func (s *site) open() {
 	tap.now = func() time.Time { return timeOf(s.now.Load()) }
 	s.cutter, s.source = nil, Source{
 		Tap: tap, Site: s.name, Node: s.name, Hosted: EveryPart, Full: func() Parts { return s.full },
-		Cluster: func() uint64 { return testCluster }, Format: func() wire.Format { return wire.NewestFormat },
+		LastRestore: func() (string, bool) { return s.restored, true },
+		Cluster:     func() uint64 { return testCluster }, Format: func() wire.Format { return wire.NewestFormat },
 	}
 }
 
