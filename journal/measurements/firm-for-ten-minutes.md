@@ -32,3 +32,4 @@ The waits during the two faults could not be told from the rest.
 
 **The question.** Moves for load now come in rounds that grow rarer, and a busy text stays whole. Both were shown only in the simulator and on a few cores. Does the same load now last, on the same twelve machines, and what do the two faults cost once the rest is steady?
 The load runs in six windows of two minutes, and the faults come in the sixth.
+A busy node now syncs without a pause, so the same machines then all lose their power once more, under a new load.
