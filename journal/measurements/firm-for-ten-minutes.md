@@ -33,3 +33,46 @@ The waits during the two faults could not be told from the rest.
 **The question.** Moves for load now come in rounds that grow rarer, and a busy text stays whole. Both were shown only in the simulator and on a few cores. Does the same load now last, on the same twelve machines, and what do the two faults cost once the rest is steady?
 The load runs in six windows of two minutes, and the faults come in the sixth.
 A busy node now syncs without a pause, so the same machines then all lose their power once more, under a new load.
+
+**The rate now lasts, and the tail is still far from its aim.** One run of 3d3b1ba05, with security on. The hosts took up to 4.5 of one node's 8 cores in the first two minutes, and 1.4 to 3.1 of another's throughout.
+Eight load machines passed every check, through both faults. The ninth was still reading the ledger after nine minutes, and we stopped it.
+
+| minutes | 1-2 | 3-4 | 5-6 | 7-8 | 9-10 | 11-12, with the faults |
+| --- | --- | --- | --- | --- | --- | --- |
+| thousands acknowledged a second | 48.4 | 49.9 | 50.0 | 49.4 | 49.9 | 47.3 |
+| typical wait, ms, over the load machines | 21-57 | 25-46 | 24-48 | 36-60 | 46-66 | 101-170 |
+| slowest 1%, ms | never | 200-905 | 190-3,224 | 327-1,480 | 286-592 | 1,611 to never |
+| watchers' slowest 1%, ms | 1,364-6,261 | 430-643 | 445-1,299 | 492-13,501 | 473-673 | 3,046-7,655 |
+| edits that the load gave up unsent, at eight machines | 97,533 | 1,259 | 9,696 | 1,559 | 8 | 110,506 |
+| the median node: cores | 3.3 | 3.7 | 3.8 | 4.2 | 4.2 | 4.6 |
+
+No edit was refused. An edit is given up when its load machine, which may have 20,000 descriptors, has no connection for it.
+
+**Where the time went, in minutes 3 to 10.** The limit is about 3 ms: one sync at each of two sites. A bare echo between the same machines was 2 to 10 ms above the floor at the median, and 16 to 80 at its slowest 1%.
+
+| ms, over the twelve nodes | typical edit | slowest 1% |
+| --- | --- | --- |
+| waiting for the node's loop | 1-9 | 1-74 |
+| its step | 0.2-2 | 0.2-16 |
+| waiting for its document | 0-1 | 0-124 |
+| waiting for votes, above the floor | 23-76 | 121-321 |
+| waiting for merges | 1-5 | 4-263 |
+| waking its request | 1-4 | 4-55 |
+
+A node computed for 52 to 77% of its cores' time, a third of that in the kernel. It sent 10 MB/s, and wrote 45 to 82 MB/s. A sync was under way for two thirds of the time, and took 1 to 7 ms.
+So the nodes mostly waited for each other's votes. A vote waits for the other node's loop and sync, and the longest waits were at and beside the node that lost a third of its cores.
+The watchers' writes were 16% of one node's CPU, and compactions 15%.
+
+- **Moves.** 19 shards moved in ten minutes, 9 of them in the first 20 s, where 50 had moved in four and a half. The worst figure for watchers came as the 3 MB contract's shard moved.
+- **It is still not flat.** A node's CPU rose by a quarter, the typical wait doubled, and resident memory went from 1.9 to about 3 GB, of a budget of 17. We did not find whether those level off.
+- **The faults cost far more than the second that we aim at.** The neighbours of the lost machine took its shards within 3 s and acknowledged on them within 8, and one shard took 19 s. They then copied histories for 40 s, and the site's clients waited for seconds meanwhile. After the freeze that took 70 s.
+  A fault of the load adds to these waits: see below.
+- **A handoff breaks off a read of the ledger,** which must then begin again. With 36 million charges that is minutes, and shards went on moving after the load had ended.
+
+### Every machine loses its power
+
+f26840b71, at 20,000 edits/s in 10,000 documents. All twelve were ready 1.1 to 3.7 s after their start. **No load machine found an acknowledged edit lost or doubled, or a text that differed.**
+
+Eight of the nine nevertheless exited 1, because the ledger's sum grew while they read it: the ninth was still sending. That one checked last, and found the three ledgers and the pool equal.
+It was late by the load's own fault. During the outage one node's sender had taken all the connections, and the queues of the others were then served by the few that they had, at 40 edits a second.
+A queue now takes connections as they come free, and the machines wait for each other before they read the ledger. We did not repeat the run.
