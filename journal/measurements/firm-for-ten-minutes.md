@@ -44,7 +44,7 @@ Eight load machines passed every check, through both faults. The ninth was still
 | slowest 1%, ms | never | 200-905 | 190-3,224 | 327-1,480 | 286-592 | 1,611 to never |
 | watchers' slowest 1%, ms | 1,364-6,261 | 430-643 | 445-1,299 | 492-13,501 | 473-673 | 3,046-7,655 |
 | edits that the load gave up unsent, at eight machines | 97,533 | 1,259 | 9,696 | 1,559 | 8 | 110,506 |
-| the median node: cores | 3.3 | 3.7 | 3.8 | 4.2 | 4.2 | 4.6 |
+| the median node: cores | 3.5 | 3.6 | 3.8 | 3.9 | 4.2 | 4.7 |
 
 No edit was refused. An edit is given up when its load machine, which may have 20,000 descriptors, has no connection for it.
 
@@ -64,7 +64,7 @@ So the nodes mostly waited for each other's votes. A vote waits for the other no
 The watchers' writes were 16% of one node's CPU, and compactions 15%.
 
 - **Moves.** 19 shards moved in ten minutes, 9 of them in the first 20 s, where 50 had moved in four and a half. The worst figure for watchers came as the 3 MB contract's shard moved.
-- **It is still not flat.** A node's CPU rose by a quarter, the typical wait doubled, and resident memory went from 1.9 to about 3 GB, of a budget of 17. We did not find whether those level off.
+- **It is still not flat.** A node's CPU rose by a fifth, the typical wait doubled, and resident memory went from 1.9 to about 3 GB, of a budget of 17. We did not find whether those level off.
 - **The faults cost far more than the second that we aim at.** The neighbours of the lost machine took its shards within 3 s and acknowledged on them within 8, and one shard took 19 s. They then copied histories for 40 s, and the site's clients waited for seconds meanwhile. After the freeze that took 70 s.
   A fault of the load adds to these waits: see below.
 - **A handoff breaks off a read of the ledger,** which must then begin again. With 36 million charges that is minutes, and shards went on moving after the load had ended.
