@@ -77,11 +77,16 @@ func (f *fronts) serve(site int, node http.Handler, w http.ResponseWriter, r *ht
 	strikes, isLost := f.note(site, r, func() { insist() })
 	switch {
 	case isLost, strikes && f.fault == lateDuplicate:
+	case f.fault == siteBehind && r.URL.Path == "/readyz": // At once, or on busy cores the client would leave before it has its answer.
+		return
 	case !strikes:
 		attempt(w)
 		return
 	case f.fault == siteBehind:
 		answer := insist()
+		f.mu.Lock()
+		f.lost = site
+		f.mu.Unlock()
 		w.Header().Set("Content-Type", answer.Header().Get("Content-Type"))
 		w.WriteHeader(answer.Code)
 		_, _ = w.Write(answer.Body.Bytes())
@@ -103,9 +108,7 @@ func (f *fronts) note(site int, r *http.Request, deliver func()) (strikes, isLos
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if _, pattern := f.target.Handler(r); pattern != "" && f.deliverLate == nil {
-		if f.deliverLate = deliver; f.fault == siteBehind {
-			f.lost = site
-		}
+		f.deliverLate = deliver
 		return true, false
 	}
 	if query := r.URL.Query(); f.lost >= 0 && site != f.lost && strings.HasPrefix(r.URL.Path, f.fill("$doc")) {
