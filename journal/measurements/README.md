@@ -76,5 +76,6 @@ Each is a record of one build. The fixes that it led to stand, but its figures a
 - [Old versions on the disk](check-of-shelved-versions.md): chunks used before their commit, a crowd of old bases, and what grows.
 - [Sieves, drafts and rounds](check-of-sieves-and-rounds.md): no wrong answer, and a load that ran out of descriptors.
 - [Day, Peak and overload in 0.4](day-and-peak-in-0.4.md): what the last changes gained, the profiles, and where each missed aim is explained.
+- [Details, stopovers and closed days](check-of-details-on-disk.md): no wrong answer, rows without a bound, and steady work by the minute.
 - [Settling](check-of-settling.md): a death that went unnoticed, shards handed to blank replicas, and a third as many moves.
 - [Continuous backups](check-of-continuous-backups.md): a second restore that mixed two histories, a new key that restored nothing, and a slow store that never caught up.
