@@ -78,7 +78,7 @@ It writes files, and does not put history back into the running cluster, whose h
 
 ## Figures
 
-Peak for 25 s on a quiet machine of 32 cores, with SeaweedFS beside it, three runs each way in turn. The server took few writes in its first 15 s, so the first bases and the backlog were shipped within the measured time.
+Peak for 25 s on a quiet machine of 32 cores, with SeaweedFS beside it, three runs each way in turn, before the fixes of the check below. The server took few writes in its first 15 s, so the first bases and the backlog were shipped within the measured time.
 
 | | without | with |
 | --- | --- | --- |

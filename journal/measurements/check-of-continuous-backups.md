@@ -35,7 +35,7 @@ Of five rules taken out of the design, the tests of its law missed three. One ch
 ## All three sites destroyed
 
 `TestThreeDestroyedSitesAreRestoredFromTheBucketAlone` sends about 400 edits a second, pauses the store, crashes one node, wipes another and drains a third. It then kills and wipes all four, and restores from SeaweedFS alone.
-In six runs the last 0.33, 0.41, 0.55, 0.75, 0.75 and 1.08 s were missing, and each site's ledger agreed with the texts. The runs of 0.55 and 1.08 s came before the fixes.
+In seven runs the last 0.33, 0.41, 0.50, 0.55, 0.75, 0.75 and 1.08 s were missing, and each site's ledger agreed with the texts. The runs of 0.55 and 1.08 s came before the fixes.
 The promise of 10 s holds while two sites' streams have no hole. After a power cut at two sites it holds again only once their new bases are shipped.
 
 Not tried: a provider's own S3, TLS to the store, a store that fills up, and bases of many gigabytes.
