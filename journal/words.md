@@ -1,7 +1,7 @@
 # The words of 0.1, and today's
 
 Version 0.1 coined about 75 words, and gave some of them three meanings. A reader who knew Paxos or Viewstamped Replication still had to learn each one from the code.
-The code and `docs/` now use the field's ordinary words; the [glossary](../docs/protocol.md#glossary) defines them. Older journal entries are not rewritten, so read them with this table.
+The code and `docs/` now use the field's ordinary words; the [glossary](decisions/protocol-in-full.md#glossary) defines them. Older journal entries are not rewritten, so read them with this table.
 
 | 0.1 | today |
 | --- | --- |

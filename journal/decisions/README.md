@@ -6,6 +6,7 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 ## The protocol
 
 - [The main job](main-job.md): no leader, because of the wait for an acknowledgement; what prior art says of snapshots and budgets. **Start here.**
+- [The protocol in full](protocol-in-full.md): every rule with its special cases and time limits, why the invariants hold, and the glossary.
 - [Meetings](meetings.md): the card rides on the probe, and every participant works out the epoch for itself.
   **Partly replaced:** who proposes a view, by [one rule](one-view-change-rule.md); the last pause, by [speculative entries](no-pause.md).
 - [No pause](no-pause.md): sites draft and go on witnessing through a meeting, so that no acknowledgement waits for one.

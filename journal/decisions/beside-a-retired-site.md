@@ -4,7 +4,7 @@ Status: stands. `witness-3` is fixed, `witness-2` in part, and `halves-6` is not
 
 ## The problem
 
-While a site is retired, a takeover needs [attesters](../../docs/protocol.md#taking-over-beside-a-retired-site): most of the other two sites' nodes, each of which has heard all the others since it started.
+While a site is retired, a takeover needs [attesters](protocol-in-full.md#taking-over-beside-a-retired-site): most of the other two sites' nodes, each of which has heard all the others since it started.
 With two nodes a site, that makes writes wait in cases where nothing has failed but the retired site:
 
 - `witness-3`: a node of each site is stopped cleanly.

@@ -8,7 +8,7 @@ The merge keeps every insert. In a trial of 0.1, two agents changed "30 days" to
 So an agent needs a rewrite that applies only if its words are unchanged, and people need to accept or reject a suggestion once, from any site.
 Both are a compare-and-swap, and three logs with no common order do not have one. Typing and proposing must still wait for no particular site.
 
-[The protocol](../../docs/protocol.md#the-deciding-site) says how things are now. Where there are no figures below, the options were weighed by argument, and only the chosen one was built.
+[The protocol](protocol-in-full.md#the-deciding-site) says how things are now. Where there are no figures below, the options were weighed by argument, and only the chosen one was built.
 
 ## How a request reaches a decision
 

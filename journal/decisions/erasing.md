@@ -7,7 +7,7 @@ Status: stands.
 A misfiled privileged document could never be removed. The contract now asks that none of its text is left in a site's files within 5 minutes of that site's hearing of it, even with another site away.
 Deleting the document's keys does not come near that. Its words are also in the shard's log, between other documents' edits, and Pebble keeps deleted values. The store's test shows that after a deletion they are still in both tables and write-ahead logs.
 
-The rules are in [the protocol](../../docs/protocol.md#erasing). The options below were compared on paper, and only the chosen ones were built.
+The rules are in [the protocol](protocol-in-full.md#erasing). The options below were compared on paper, and only the chosen ones were built.
 
 ## The log
 

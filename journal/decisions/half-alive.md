@@ -19,7 +19,7 @@ The fourth is apart: only control and redundant connections preferred the later 
 ## The design
 
 `health.Record` keeps the fact that was thrown away. A gap in someone's work adds to their arrears, work takes as much off as it lasts, and only 1.2 s of unbroken work clears them.
-A dead site's arrears are its silence, so the limits of 1.2, 10 and 15 s keep their meaning. [The protocol](../../docs/protocol.md#when-to-propose-and-with-whom) has the terms.
+A dead site's arrears are its silence, so the limits of 1.2, 10 and 15 s keep their meaning. [The protocol](protocol-in-full.md#when-to-propose-and-with-whom) has the terms.
 
 No numbered rule changed, and so neither did the model. It already lets a pair form a view or pledge at any moment, and lets a node be replaced while it lives. Only the moments have changed.
 

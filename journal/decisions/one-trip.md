@@ -6,7 +6,7 @@ Status: stands.
 80 ms were the price of [replication-9](../bugs/0.2/replication-9.md): no site might show an edit on its own vote, because if it then paused, the others could not tell which of two rival copies it had shown.
 The rest were [the beat](speed-beat.md) and [the feed's pause](speed-fan-out.md).
 
-That argument holds only if the site is free to show either copy. [The protocol](../../docs/protocol.md#one-content-under-an-id) now gives the copies an order.
+That argument holds only if the site is free to show either copy. [The protocol](protocol-in-full.md#one-content-under-an-id) now gives the copies an order.
 
 ## Which order
 

@@ -7,7 +7,7 @@ Each had been added for a seed that failed the liveness check ([how](staying-fre
 
 ## First the packages, with no change of behaviour
 
-The protocol became six packages ([which](../../docs/protocol.md#where-the-code-is)), in 8f8b19f and cdc5322. The largest struct among them is a message, `peers.Progress`, with 20 fields.
+The protocol became six packages ([which](protocol-in-full.md#where-the-code-is)), in 8f8b19f and cdc5322. The largest struct among them is a message, `peers.Progress`, with 20 fields.
 The simulator draws all its delays from one random stream, so one message more or less changes the rest of a run. After each commit we compared the traces of 225 runs with those of its parent, and they were identical.
 
 One design was given up. Each part was to return a list of effects. But a promise must flush the sender first, and start speculative entries afterwards, and a list hid that order.

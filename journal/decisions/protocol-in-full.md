@@ -1,7 +1,10 @@
-# The replication protocol
+# The protocol in full
 
-This is the specification of how Quillmesh's three sites agree on which edits have happened. It assumes that you know Paxos, Raft or
-Viewstamped Replication. [Architecture](architecture.md) shows where the protocol sits in a node, and the [glossary](#glossary) is at the end.
+Status: stands. It describes release 0.4.
+
+[The manual](../../docs/protocol.md) states the protocol's rules in brief. This entry has the same rules under the same numbers, with their special cases, their time limits and the arguments for them. It is kept apart because only somebody who changes the protocol needs those. If you change a rule, change it in both places.
+
+It assumes that you know Paxos, Raft or Viewstamped Replication. [Architecture](../../docs/architecture.md) shows where the protocol sits in a node, and the [glossary](#glossary) is at the end.
 
 Documents hash to 64 **shards**. Each shard runs the protocol by itself, with one **replica** at each site. All that follows is about one shard.
 
@@ -50,7 +53,7 @@ An **incarnation** is one run of one replica. It has a random ID, and ends with 
 | `Disk`, `Whole`, `DiskInstalled` | a random name for this disk; whether it has ever been part of a view, and the last such view |
 | `Restored`, `Old`, `Rejoined`, `Owed`, `Forgotten` | see [two bad disks](#two-bad-disks) |
 | `Sightings` | see [replaced processes](#replaced-processes) |
-| `StandsIn` | the disk was begun blank to [take over from another node](node-groups.md#when-shards-move), and has never worked |
+| `StandsIn` | the disk was begun blank to [take over from another node](../../docs/node-groups.md#when-shards-move), and has never worked |
 
 All but the first row is the **hard state**. One more thing is deliberately kept only in memory: `Installed`, the last view that *this incarnation* installed.
 A restart without a seal forgets it, and that is how a replica knows that it may have forgotten other things.
@@ -126,18 +129,18 @@ The one exception is a site that has [retired](#retirement) another together wit
 
 ### When to propose, and with whom
 
-No committed entry depends on this section. The code is [`view/propose.go`](../internal/core/view/propose.go).
+No committed entry depends on this section. The code is [`view/propose.go`](../../internal/core/view/propose.go).
 
-A replica's failure detector, [`health`](../internal/core/health/health.go), grades each other site from its answers to probes. (A node has another, `liveness`, for its connections.)
+A replica's failure detector, [`health`](../../internal/core/health/health.go), grades each other site from its answers to probes. (A node has another, `liveness`, for its connections.)
 
 | grade | |
 | --- | --- |
 | **Down** | no answer for 1.2 s, or its process is known to have ended |
-| **Slow** | no answer for 240 ms, or a round trip of 400 ms, or 300 ms spent saving its hard state or [standing aside for a slow disk](node-groups.md#when-shards-move) |
+| **Slow** | no answer for 240 ms, or a round trip of 400 ms, or 300 ms spent saving its hard state or [standing aside for a slow disk](../../docs/node-groups.md#when-shards-move) |
 | **Up** | otherwise |
 
-It also keeps a [record of each site's **work**](../internal/core/health/work.go), since one in a crash loop, behind a narrow link or mostly paused still answers now and then ([why](../journal/decisions/half-alive.md)).
-An answer shows work if it comes from a member that has installed its view and caught up. A node keeps the same record of its [neighbours](node-groups.md#when-shards-move).
+It also keeps a [record of each site's **work**](../../internal/core/health/work.go), since one in a crash loop, behind a narrow link or mostly paused still answers now and then ([why](half-alive.md)).
+An answer shows work if it comes from a member that has installed its view and caught up. A node keeps the same record of its [neighbours](../../docs/node-groups.md#when-shards-move).
 
 | word | |
 | --- | --- |
@@ -146,7 +149,7 @@ An answer shows work if it comes from a member that has installed its view and c
 | **unsteady** | for 15 s after an outage that came within 15 s of another. It **falters** until it has worked for 1.2 s |
 | **missed** | it falters; or it is in a pause, and is unsteady or has 1.2 s of arrears |
 
-These limits, and those below, are **stretched** up to 16 times while even the better of the two other sites keeps losing a third of its time in pauses ([why](../journal/decisions/settling.md)). One steady site, or the loss of this one's own links, leaves them as they are.
+These limits, and those below, are **stretched** up to 16 times while even the better of the two other sites keeps losing a third of its time in pauses ([why](settling.md)). One steady site, or the loss of this one's own links, leaves them as they are.
 
 A replica has **caught up** when it has synced and applied what its peers had committed 1.2 s ago. Otherwise it is **behind**, and proposes nothing.
 One that has caught up wants a view change when it is not active in an open view, has just moved, holds an ID conflict, or is told to override.
@@ -173,11 +176,11 @@ Whom to invite follows one rule:
 - **Leave out a silent site for a while.** One that keeps the others waiting for the whole timeout, 0.9 s, is not welcome for the next 1.2 s, even if it seems to be Up.
 - **Back off at random** after a refusal, over a window that grows with each failure.
 
-The choices were [measured](../journal/decisions/one-view-change-rule.md). The same test decides when to stop waiting for a promise, and which proposals to refuse: those that leave out a member that is welcome and Up, and has not been missed in the last 0.9 s.
+The choices were [measured](one-view-change-rule.md). The same test decides when to stop waiting for a promise, and which proposals to refuse: those that leave out a member that is welcome and Up, and has not been missed in the last 0.9 s.
 
 ### Acknowledging through a view change
 
-Paxos stops accepting after a promise. That would pause writes for a round trip whenever a site is dropped or returns. Two exceptions remove the pause ([measured](../journal/decisions/no-pause.md)).
+Paxos stops accepting after a promise. That would pause writes for a round trip whenever a site is dropped or returns. Two exceptions remove the pause ([measured](no-pause.md)).
 
 - **Continued votes.** If exactly two active members go through the view change, each still votes for entries in those two sites' logs.
   Both stopped writing when they promised, and each promise covers its maker's whole log, so the new start cannot cut those entries.
@@ -213,7 +216,7 @@ A replica that has stopped voting still casts **late votes**: for an entry that 
 
 ### Stamps and bounds
 
-Any stamps are safe, so long as a site keeps to its bounds. These choices only make them quick ([why](../journal/decisions/one-trip.md)).
+Any stamps are safe, so long as a site keeps to its bounds. These choices only make them quick ([why](one-trip.md)).
 
 - A stamp is the time at which the entry should reach the arbiter, by the arbiter's monotonic clock. So an edit and the bound that passes it arrive together, however long the links are, and whatever the wall clocks say.
 - Every update carries a bound. Each node also sends each other one **notice** for all their shards, five times a second, from which they learn the clocks and the links.
@@ -231,7 +234,7 @@ While one site is lost, rule 5 would make a survivor wait for it after a restart
 2. On hearing its partner's pledge, each saves that the **voters** are these two.
 
 From then on every quorum includes both of them. So either may restart, and recover from the other alone. If both restart, they need both their seals or the third site, since both disks may be from a retirement that has long since ended. The next view of all three ends the retirement.
-A site is retired when its process is known to have ended, when its [arrears](#when-to-propose-and-with-whom) reach 15 s, on `quillmesh retire`, or when a survivor is told to stop. One that answers steadily and stands aside for a slow disk runs up no arrears towards that ([why then](../journal/decisions/recovery-without-an-operator.md)).
+A site is retired when its process is known to have ended, when its [arrears](#when-to-propose-and-with-whom) reach 15 s, on `quillmesh retire`, or when a survivor is told to stop. One that answers steadily and stands aside for a slow disk runs up no arrears towards that ([why then](recovery-without-an-operator.md)).
 
 ### Taking over beside a retired site
 
@@ -242,18 +245,18 @@ A node may have restarted on an old disk, so it is **informed** only once it has
 - most of the two sites' nodes, all informed. Of two halves, the one with the first name is most;
 - all the other site's nodes. If the shard has just moved here, they must be informed, or all of this site's nodes must be attesters too.
 
-[`model/takeovers`](../internal/check/model/takeovers/takeovers.go) checks that. It assumes that all nodes know of the same nodes. A node saves a claim of its own before it tells anybody.
+[`model/takeovers`](../../internal/check/model/takeovers/takeovers.go) checks that. It assumes that all nodes know of the same nodes. A node saves a claim of its own before it tells anybody.
 
 ### Handoff
 
 Moving a shard to another node of its site is not a restart. A **learner** copies the shard. The old replica then stops for good, and hands its state, its votes and the end of its logs to that one learner, its **successor**, which also fetches from it the [payloads](#documents-and-snapshots) that those entries name.
-The successor is the same incarnation on another disk. It has forgotten nothing, so its disk never counts as lost, and it is a quorum with either other site ([why](../journal/decisions/handover.md)).
+The successor is the same incarnation on another disk. It has forgotten nothing, so its disk never counts as lost, and it is a quorum with either other site ([why](handover.md)).
 Until its first view change it does not write, and casts only late votes. If the old node dies before the handoff, the learner becomes a new incarnation.
-So it does if the old replica was [pledged](#retirement), since a successor would need no attesters ([why](../journal/bugs/0.4/hung-host.md)).
+So it does if the old replica was [pledged](#retirement), since a successor would need no attesters ([why](../bugs/0.4/hung-host.md)).
 
 ### The seal
 
-A good disk and an old copy can hold the same bytes, so only something outside the disk can tell them apart. That is the **seal**: a small mapped file in memory, which outlives the process and is lost in a reboot ([why](../journal/decisions/seal.md)).
+A good disk and an old copy can hold the same bytes, so only something outside the disk can tell them apart. That is the **seal**: a small mapped file in memory, which outlives the process and is lost in a reboot ([why](seal.md)).
 
 | it holds | written |
 | --- | --- |
@@ -277,12 +280,12 @@ It first hears another site, and fetches any entries that it had shown before it
 
 The last row is no proof: such a snapshot passes if its clock looks right and the other site heard nothing since.
 A genuine seal may also lie on a machine that its site has left. So a voter that has just resumed cannot vouch for a partner that has restarted without a seal (rule 5).
-If that partner's disk was lost, the view of three that follows knows nothing of the incarnation on the other machine, whose registration is the later. So a later view fences it too (rule 4), and that view of three begins a [timeline](#overrides-and-timelines) ([why](../journal/bugs/0.4/left-seal-1.md)).
+If that partner's disk was lost, the view of three that follows knows nothing of the incarnation on the other machine, whose registration is the later. So a later view fences it too (rule 4), and that view of three begins a [timeline](#overrides-and-timelines) ([why](../bugs/0.4/left-seal-1.md)).
 
 ### Overrides and timelines
 
 `quillmesh override SITE` lets the other two sites, or all three, form a view against rules 5 and 10. It gives up whatever only the missing disks held, with every entry that depends on it.
-An override, or a restart of two sites at once without seals, may wind history back, so that view begins a new **timeline**. So may a restart of two pledged sites of which only one has its seal, and that begins one too if all three run 0.4 or later. A version names the timeline of its newest edit, and one that was given up gets 410 ([why](../journal/decisions/branches.md)).
+An override, or a restart of two sites at once without seals, may wind history back, so that view begins a new **timeline**. So may a restart of two pledged sites of which only one has its seal, and that begins one too if all three run 0.4 or later. A version names the timeline of its newest edit, and one that was given up gets 410 ([why](branches.md)).
 
 If an override's view change fails, the next that relies on its promises is an override too.
 
@@ -310,7 +313,7 @@ A third site that was cut off, or has restarted too, may know of no such entry. 
 - A blank disk that took over from another node does not count, once a voter that still runs has installed a view with it.
 - They need not wait if the third site is one of two [voters](#retirement), since it has then voted for everything.
 
-That leaves one way to lose an edit with no override ([why](../journal/bugs/0.2/known-22.md)): one of the two disks is a copy that nothing marks, and that no running site knows to be old.
+That leaves one way to lose an edit with no override ([why](../bugs/0.2/known-22.md)): one of the two disks is a copy that nothing marks, and that no running site knows to be old.
 
 A disk whose shard is **damaged** starts blank, but for a note of its view and of where its logs ended (`Owed`), if those can be read. Once it holds as much of that view again, or a later view of the same timeline,
 and hears a site with a full copy, it no longer counts as lost. It then has all that its site voted for, like an undamaged disk that has caught up. So damage at two sites stops nothing unless the third lacks an entry.
@@ -321,7 +324,7 @@ since shards move between the copies. The argument does not need it, and the mod
 
 ### Replaced processes
 
-The old processes of two sites are a quorum, and nobody can tell them from dead ones while they are cut off. Three rules keep their replacements from becoming a second cluster ([what is left](../journal/bugs/0.3.1/disks-10.md)):
+The old processes of two sites are a quorum, and nobody can tell them from dead ones while they are cut off. Three rules keep their replacements from becoming a second cluster ([what is left](../bugs/0.3.1/disks-10.md)):
 
 - A disk records where each member ran when it installed a view: the machine's name and ID, the peer address, and the data directory's path and inode. The latest record at any site counts.
   Held against that, a new incarnation is, in this order: in place; on the same files and machine at a new address; on the same files on another machine; or on a copy or a blank disk.
@@ -335,7 +338,7 @@ Some things must be decided once: whether a suggestion is accepted or rejected, 
 
 1. Any site logs a **request**, as an edit that adds pins to the text and changes no word. An `if_unchanged` edit is a suggestion and its request in one entry, with its charge. So proposing needs no particular site.
 2. When the decider has merged a request, and every edit that was acknowledged before that was sent, it checks the words against its newest text, and logs a **decision**: one edit that removes the request and, if it accepts, applies the patches.
-   What a person accepts is an edit on the newest text that also names its proposer's base, on which it finds its rivals. If that is too old, it names the rivals, which the text has [kept for it](../journal/decisions/lookouts.md).
+   What a person accepts is an edit on the newest text that also names its proposer's base, on which it finds its rivals. If that is too old, it names the rivals, which the text has [kept for it](lookouts.md).
 3. The asking site answers its client when it has applied the decision. A decision's edit ID names the verdict and the suggestion, so the dedup records answer any later retry.
    An acceptance's content also names the suggestion's first pin, which tells it from another that was kept under the same ID. Once an ID has any verdict, no other suggestion is accepted under it.
 
@@ -343,7 +346,7 @@ A person's request to accept, reject or settle lapses when a new [timeline](#ove
 
 A settlement's request has an ID of its own, and the decision that applies it has the client's. So one that loses leaves its ID free, and one whose ID another edit has taken is rejected.
 
-The decider learns which edits those can be from the votes for the request, with no [probe](#freshness) ([why](../journal/decisions/request-as-probe.md)). An acknowledged edit had two votes, so the decider or any other site cast one.
+The decider learns which edits those can be from the votes for the request, with no [probe](#freshness) ([why](request-as-probe.md)). An acknowledged edit had two votes, so the decider or any other site cast one.
 It takes another site's vote that covers the request, and waits until it has applied all that this vote covers, all that either knows to be committed, and what it had itself voted for in the third site's log when the request arrived.
 It does the same, once, for all the requests from before its term or in a snapshot. So a decision takes one round trip from another site, and two from the decider's own.
 
@@ -367,7 +370,7 @@ A **setting** is a value that is replaced as a whole: a document's title, budget
 
 The decider knows every change that will ever precede its own, so the changes of a setting form one chain, and any two sites can add to it. A late copy is either a retry or names a tag that is gone.
 A refusal that would not repeat itself, such as an erasure's under a hold, is logged too. A budget is answered once every member has adopted it.
-To add a setting, give it a kind in [`core/setting`](../internal/core/setting/setting.go) and a route ([the options](../journal/decisions/settings.md)).
+To add a setting, give it a kind in [`core/setting`](../../internal/core/setting/setting.go) and a route ([the options](settings.md)).
 
 ## Freshness
 
@@ -375,18 +378,18 @@ A replica proves that it is up to date with a probe, and with no clock but its o
 Once the prober has applied all that either had voted for, it has every such entry. Fresh reads wait for that, and so do the refusals that news could overturn, such as 404 and 409.
 
 The staleness that a read reports is about acknowledged entries, which are fewer. A site acknowledges another site's entry, to a retry, only once a second site knows that it is committed.
-So for the two probing sites' logs it is enough to apply what either knows to be committed. Entries that are stuck behind a conflict then make nobody stale ([more](../journal/decisions/staying-fresh.md)).
+So for the two probing sites' logs it is enough to apply what either knows to be committed. Entries that are stuck behind a conflict then make nobody stale ([more](staying-fresh.md)).
 A decision is the exception: any site acknowledges it as soon as it has applied it. So each site's answer to a probe says where its last decision lies, and the prober must apply what was voted for up to there. A handoff passes that place on.
 
 ### Sleep
 
 A replica **sleeps** while all three sites work in one view, are Up, and have applied the same entries, and it has no request, hold or transfer under way.
 An answer that repeats a site's last one then needs no step. It still proves freshness, since the sleeper has applied all that either has voted for, and casts no vote.
-Any input wakes it, as does an answer that differs, a site that is no longer Up, or tokens or a new day in the pool. It also takes a step every 0.9 s. The other sites cannot tell that it sleeps ([why](../journal/decisions/sleeping-shards.md)).
+Any input wakes it, as does an answer that differs, a site that is no longer Up, or tokens or a new day in the pool. It also takes a step every 0.9 s. The other sites cannot tell that it sleeps ([why](sleeping-shards.md)).
 
 ### Passing requests on
 
-A node may have [another site answer](node-groups.md#serving-through-another-site) in the place of its own. Four rules keep its reads from going backwards, and from lacking an edit that it has acknowledged. [`model/passing`](../internal/check/model/passing/passing.go) checks them.
+A node may have [another site answer](../../docs/node-groups.md#serving-through-another-site) in the place of its own. Four rules keep its reads from going backwards, and from lacking an edit that it has acknowledged. [`model/passing`](../../internal/check/model/passing/passing.go) checks them.
 A **barrier** at some moment makes a replica wait until it has applied all that was committed by then, as for a fresh read.
 
 1. The other site answers behind a barrier at the moment when the question left.
@@ -407,26 +410,26 @@ A replica that has a text from before its snapshot is not passed over, since it 
 
 An entry is **stable** once every member has logged something after applying it. No entry still to come is concurrent with it, so no further copy of it can appear.
 It may then leave the log, and its **dedup record** (ID, content hash, charge and, for a title, the version that it made) is final and goes to the archive.
-Each site [thins its own archive](../journal/decisions/expiry.md). It forgets a content only when the watermark has passed the edit, so no site could admit a retry.
+Each site [thins its own archive](expiry.md). It forgets a content only when the watermark has passed the edit, so no site could admit a retry.
 
 Each member also declares in its log that it will admit no base older than some version. Below all those declarations lies the **watermark**, behind which deleted text is purged.
 
 ## Documents and snapshots
 
 Applying an edit needs no text. It counts the edit in its document's **record**, and adds it to that document's **history**. The edit is **merged** into the text when some client wants that, and only that document's requests wait.
-So a replica votes, changes views and takes checkpoints on its log alone ([why](../journal/decisions/documents-apart.md)). A document whose merging lags reports its own, older freshness.
+So a replica votes, changes views and takes checkpoints on its log alone ([why](documents-apart.md)). A document whose merging lags reports its own, older freshness.
 
 On disk a text is a **manifest** of immutable, hashed **chunks**: an **image**, and the segments of history beyond it. A large edit's patches are a chunk too, its **payload**.
 That is sent ahead of its entry, and a replica takes the entry into its log only once the payload is on its disk. So a vote covers both.
 
 A **checkpoint** is the records and the rest of the applied state. A **snapshot** is a donor's checkpoint, and its log beyond the stable entries. It holds no chunks, so it leaves a **gap** in each document that it changes.
-The receiver pulls what it lacks: the texts that clients are waiting for, then the other texts, then the history and the ledger. The donor's link sends them in that order, behind entries and snapshots, and [only as fast as the line has room](../journal/decisions/paced-copies.md). Among texts, the most edited of the whole node has most of the link, and is loaded first. Meanwhile it asks another site about any old ID that it needs.
+The receiver pulls what it lacks: the texts that clients are waiting for, then the other texts, then the history and the ledger. The donor's link sends them in that order, behind entries and snapshots, and [only as fast as the line has room](paced-copies.md). Among texts, the most edited of the whole node has most of the link, and is loaded first. Meanwhile it asks another site about any old ID that it needs.
 A node keeps about 6 MB of logs for a site that is away, so after a long absence most shards need a snapshot.
 
 A small message is lost with its connection, and a large one is not. So a request for a snapshot or for chunks is repeated as soon as its link is replaced, and the donor ignores that if a large answer is on its way.
 A new attempt is made when nothing large has come from the donor for 1.4 s. A donor that is heard and still sends nothing is passed over for the other site. So is one that has been Down for 0.7 s.
 
-An install gives up the replica's own log, so four rules keep every committed edit, and its history, on two sites ([the model, and the options](../journal/decisions/chunks.md)).
+An install gives up the replica's own log, so four rules keep every committed edit, and its history, on two sites ([the model, and the options](chunks.md)).
 Each site reports as **recoverable** the entries that its log or its checkpoint knows to be committed, or none while it lacks a text.
 
 1. A snapshot is installed before its texts have come only if the third site can recover all that the snapshot's log leaves out, and has no gap.
@@ -438,18 +441,18 @@ Each site reports as **recoverable** the entries that its log or its checkpoint 
 
 A replica takes a checkpoint before it installs a snapshot, so it keeps the texts that were only in its log.
 
-If the other two disks are lost while it has gaps, nothing can fill them, and an override gives up two more things ([why](../journal/bugs/0.2/override-new-1.md)):
+If the other two disks are lost while it has gaps, nothing can fill them, and an override gives up two more things ([why](../bugs/0.2/override-new-1.md)):
 
 - **A text** that is not on its disk, if every site that is left needs a snapshot from here. The gap stays, marked as given up: no rule above counts it, and snapshots carry the mark.
   The document takes no edits. A site whose history leads to the version before the gap serves that, as stale. Nothing is deleted, and each site goes on asking for the text.
 - **The dedup records** from before the override that no member has, once all work in one view. From then on, an unknown ID may be a retry if its base is older than that timeline, so it is never applied.
   It is a duplicate if the document's history has that very edit, and otherwise gets 410. In a document from before then, the history likewise gives the verdict on a suggestion that is not open.
-  The retry of a reply or a revert is known by the text and the history. A revert that would suggest something gets 410 if the history has a hole since its time, and any without a `base` if it has one at all ([override-new-2](../journal/bugs/0.2/override-new-2.md#the-history-has-the-ids)).
+  The retry of a reply or a revert is known by the text and the history. A revert that would suggest something gets 410 if the history has a hole since its time, and any without a `base` if it has one at all ([override-new-2](../bugs/0.2/override-new-2.md#the-history-has-the-ids)).
   An install keeps the replica's own records that were not yet archived, as spares, and those are not given up.
 
 ### Partial snapshots
 
-A blank disk does not wait for the records of a shard that has 256 documents or more ([why](../journal/decisions/partial-snapshots.md)). Its snapshot is **partial**: it has only the 32 busiest.
+A blank disk does not wait for the records of a shard that has 256 documents or more ([why](partial-snapshots.md)). Its snapshot is **partial**: it has only the 32 busiest.
 The replica then votes and serves, and **lists** the other records a page at a time, no faster than it copies their texts. Until that ends it counts as lacking a text.
 Rule 1 above still holds, so if the third site cannot recover the entries, the replica asks for a whole snapshot.
 
@@ -458,7 +461,7 @@ Rule 1 above still holds, so if the third site cannot recover the entries, the r
 3. Its record may be **ahead**: it holds entries that the asker has not applied. It is taken only once those are known to be committed, and never replaces another.
 4. Applying such an entry records its ID and its charge, and leaves the document alone. Requests wait until the record is no longer ahead.
 
-A stale disk gets the records that have changed since its checkpoint, which the donor finds by [its index](#the-index-of-changes). If 1,024 or more are of documents that the disk has never had, the snapshot leaves those out, and they are listed in the same way ([why](../journal/decisions/stale-returns.md)).
+A stale disk gets the records that have changed since its checkpoint, which the donor finds by [its index](#the-index-of-changes). If 1,024 or more are of documents that the disk has never had, the snapshot leaves those out, and they are listed in the same way ([why](stale-returns.md)).
 A record says which entries made its document. The snapshot is installed only if the replica has still applied none of those, so every record on the disk is right as of the snapshot.
 
 A list of documents waits for the listing's end. If the other two disks are lost first, an override gives up the documents that are not yet listed, and most of them are then 404.
@@ -466,7 +469,7 @@ A list of documents waits for the listing's end. If the other two disks are lost
 ## The index of changes
 
 There is no log of events. A record keeps a **position** for each kind of change, and for each name that has been mentioned: the number of the latest such entry in each log.
-A follower's **place** in a shard is a timeline and a point in each log, and a cursor is 64 places. **A document's kind is reported if its position is beyond the place** ([why](../journal/decisions/events.md)).
+A follower's **place** in a shard is a timeline and a point in each log, and a cursor is 64 places. **A document's kind is reported if its position is beyond the place** ([why](events.md)).
 
 - Positions follow from the entries' bytes, so they are the same at every site. Records and tombstones carry them through snapshots and listings. A replica that is still listing reports nothing.
 - A checkpoint moves each changed record's rows in a table from positions to names. A page reads either those rows, up to the checkpoint, or the records that are still to be saved. A position only moves forwards, and so onto a later page.
@@ -506,7 +509,7 @@ They hold with at most one bad disk, and no override.
 5. **Nothing that was shown can vanish, and what was acknowledged is on two disks.** Only committed entries are applied, a vote follows a sync, and 4 keeps them.
 6. **No entry is applied before its causes.** It records what its site had applied. That was committed, so every replica will have it.
 7. **The pool is never overspent.** A site debits its own quota as it logs an entry, and uses another's tokens only once the transfer is committed. A new view splits what is left after its start, which by 4 holds every charge that counts.
-   An entry that is cut takes its charge with it. One that becomes a no-op leaves its hold standing, so a site uses what a charge frees only once that is applied. If a restore or an override loses a transfer that another shard has taken, that shard puts the tokens back. On a new timeline nothing is spent until every shard has done so ([`pool/timeline.go`](../internal/core/pool/timeline.go)). [`pool/book.go`](../internal/core/pool/book.go) has the law of conservation.
+   An entry that is cut takes its charge with it. One that becomes a no-op leaves its hold standing, so a site uses what a charge frees only once that is applied. If a restore or an override loses a transfer that another shard has taken, that shard puts the tokens back. On a new timeline nothing is spent until every shard has done so ([`pool/timeline.go`](../../internal/core/pool/timeline.go)). [`pool/book.go`](../../internal/core/pool/book.go) has the law of conservation.
 8. **An ID keeps one content, unless two sites are lost during the race.** No site votes for two, and any two sites that have kept running know of every commit, or that it can only be of the first copy.
 9. **Any two sites can rebuild every text and its history.** By the first of the rules for snapshots, at most one site with a good disk has gaps at a time. By the second, that site has every entry that either other could need.
 
@@ -533,23 +536,23 @@ Each package under `internal/core` hides its state, has no clock, socket or goro
 
 | package | owns |
 | --- | --- |
-| [`shardlog`](../internal/core/shardlog) | the three logs, entries that wait to join them, what is on disk, the votes and the commit rule |
-| [`view`](../internal/core/view) | hard state, the rules of view changes, the right to write and vote, ID conflicts, retirement, handoff and resuming on a seal |
-| [`health`](../internal/core/health) | the grades |
-| [`peers`](../internal/core/peers) | what each other site last said of its progress |
-| [`replication`](../internal/core/replication) | pushing, relaying, batching and fetching |
-| [`precedence`](../internal/core/precedence) | stamps and bounds, for all of a node's replicas |
-| [`freshness`](../internal/core/freshness) | what the probes have proved |
-| [`entry`](../internal/core/entry), [`state`](../internal/core/state) | what a log holds, and what applying it adds up to |
-| [`service`](../internal/core/service) | clients' requests: admitting edits, reading, and waiting |
-| [`document`](../internal/core/document) | records, history, loading and merging, the watermark, and the node's memory and time for those |
-| [`review`](../internal/core/review), [`decider`](../internal/core/decider) | suggestions and comments as pins; who decides, and what is in flight |
-| [`setting`](../internal/core/setting) | the kinds of setting, and the last change of each |
-| [`history`](../internal/core/history) | the index of who changed what, and the expiry of old history |
-| [`dedup`](../internal/core/dedup) | dedup records, the archive, and the ledger with its sums |
-| [`checkpoint`](../internal/core/checkpoint) | checkpoints, and both ends of a snapshot and of a listing |
-| [`erasure`](../internal/core/erasure) | redacting the logs, and knowing when an erasure is finished |
-| [`chunk`](../internal/core/chunk), [`transfer`](../internal/core/transfer) | keeping chunks, and copying them between sites |
+| [`shardlog`](../../internal/core/shardlog) | the three logs, entries that wait to join them, what is on disk, the votes and the commit rule |
+| [`view`](../../internal/core/view) | hard state, the rules of view changes, the right to write and vote, ID conflicts, retirement, handoff and resuming on a seal |
+| [`health`](../../internal/core/health) | the grades |
+| [`peers`](../../internal/core/peers) | what each other site last said of its progress |
+| [`replication`](../../internal/core/replication) | pushing, relaying, batching and fetching |
+| [`precedence`](../../internal/core/precedence) | stamps and bounds, for all of a node's replicas |
+| [`freshness`](../../internal/core/freshness) | what the probes have proved |
+| [`entry`](../../internal/core/entry), [`state`](../../internal/core/state) | what a log holds, and what applying it adds up to |
+| [`service`](../../internal/core/service) | clients' requests: admitting edits, reading, and waiting |
+| [`document`](../../internal/core/document) | records, history, loading and merging, the watermark, and the node's memory and time for those |
+| [`review`](../../internal/core/review), [`decider`](../../internal/core/decider) | suggestions and comments as pins; who decides, and what is in flight |
+| [`setting`](../../internal/core/setting) | the kinds of setting, and the last change of each |
+| [`history`](../../internal/core/history) | the index of who changed what, and the expiry of old history |
+| [`dedup`](../../internal/core/dedup) | dedup records, the archive, and the ledger with its sums |
+| [`checkpoint`](../../internal/core/checkpoint) | checkpoints, and both ends of a snapshot and of a listing |
+| [`erasure`](../../internal/core/erasure) | redacting the logs, and knowing when an erasure is finished |
+| [`chunk`](../../internal/core/chunk), [`transfer`](../../internal/core/transfer) | keeping chunks, and copying them between sites |
 
 The replica calls them in a fixed order in each cycle (`advance`, in `replica.go`), and returns what its node is to write and send.
 
@@ -568,7 +571,7 @@ The replica calls them in a fixed order in each cycle (`advance`, in `replica.go
 | chunk, manifest | an immutable piece of one document; the list of those from which its text is loaded |
 | cluster ID | drawn when a shard is founded; keeps another cluster's disks out |
 | committed | voted for by two sites in one view and counted, or in the start of an open view |
-| conflict | a place in a text where [two authors' edits met unseen](review.md#conflicts). An *ID conflict* is two contents under one ID. |
+| conflict | a place in a text where [two authors' edits met unseen](../../docs/review.md#conflicts). An *ID conflict* is two contents under one ID. |
 | cycle | one pass of a node's loop, with one commit and one burst of messages. A busy node runs several at once, each over other shards |
 | debt | an owed hold: tokens set aside for a model call, which can only become a charge |
 | early decision | one that a release before 0.3 logged right behind its request, before that was committed |

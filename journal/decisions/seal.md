@@ -16,7 +16,7 @@ An independent check of 7c3e0590 met both. A restarted replica cannot tell its d
 | System V shared memory | crashes and restarts | no file copy can take it, but a machine has 4,096 segments, and reading one to sweep it spoils the count that would serve as its lock | not built |
 | **a mapped file in `/dev/shm`** | crashes and restarts | 49 ns and no allocation for each step of a replica (`BenchmarkKeep`), and 9 bytes for each commit | chosen |
 
-[The protocol](../../docs/protocol.md#the-seal) has the rules. A resumed replica is its own successor, so the rules of a handoff do most of the work.
+[The protocol](protocol-in-full.md#the-seal) has the rules. A resumed replica is its own successor, so the rules of a handoff do most of the work.
 
 ## What the model found
 A resumption on one's own seal is little more than a pause. The model also has a seal beside an old disk, a copied seal, a seal whose process lives on, and a snapshot of the machine. Each loses an entry if it is trusted.

@@ -7,7 +7,7 @@ Status: stands.
 A title, a budget, the pool's limit, a legal hold and an erasure each had an ordering of their own: a rank, a round and a site, a right that sites pass on, "a lift ends the holds that it saw", and "beats all that is concurrent".
 None of the five requests had an ID or named what it replaced. So a copy that the network held back was a new change when it arrived, and could lift a hold or erase a document.
 Each fix guessed better at whether the client was still there, and each left something open: [late-attempt-1](../bugs/0.2/late-attempt-1.md), [budget-rival-1](../bugs/0.2/budget-rival-1.md), [late-lift-1](../bugs/0.2/late-lift-1.md), [slow-budget-1](../bugs/0.2/slow-budget-1.md) and [late-forward-1](../bugs/0.2/late-forward-1.md).
-The fact that they all lacked was what the client had seen. [The protocol](../../docs/protocol.md#settings) has the rule that keeps it.
+The fact that they all lacked was what the client had seen. [The protocol](protocol-in-full.md#settings) has the rule that keeps it.
 
 ## Who decides
 

@@ -12,7 +12,7 @@ A step cost about 45 µs, nearly all of it waiting for memory, so no single part
 | The sites agree that a shard is quiet, as CockroachDB quiesces a range | It saves messages, but [one probe already serves all shards](node-probes.md). It would add a state to the protocol, and a way to lose the message that ends it. Not built. |
 | Skip each part of a step whose inputs have not changed | Finding that out touches the same memory. Not built. |
 | Drop answers that bring no news, and step every 250 ms | [Tried before](node-probes.md#what-an-idle-node-costs). It made freshness and round trips late. |
-| **A settled replica takes a repeated answer without a step** | Chosen, in 85be5ce. [The rule](../../docs/protocol.md#sleep) is local, and nothing changes between nodes. |
+| **A settled replica takes a repeated answer without a step** | Chosen, in 85be5ce. [The rule](protocol-in-full.md#sleep) is local, and nothing changes between nodes. |
 
 The sleeper's own failure detector still gets every answer, and it sleeps only while all three sites are Up and level. So no timer of a view change runs late.
 Its freshness moves on with each repeated answer, and at waking the last two answers go through the usual proof. One event now carries a whole answer to the loop, where each shard had its own.

@@ -14,7 +14,7 @@ All that time, two other sites could have answered. The hard part is changing ba
 | Stay with one other site for a while, and then change back | A timer proves nothing about what the copy has. |
 | **A barrier in time**: wait until all that was committed by some moment is applied | Chosen. Replicas already prove that for fresh reads, and it covers every kind of request. |
 
-Only the last was built. [The protocol](../../docs/protocol.md#passing-requests-on) has its three rules. The barrier at the other site costs a read one more round trip, and in return a node may use either site at any time.
+Only the last was built. [The protocol](protocol-in-full.md#passing-requests-on) has its three rules. The barrier at the other site costs a read one more round trip, and in return a node may use either site at any time.
 The model has two nodes, two clients and a host that may be replaced: 785,140 states, and no read goes backwards. Each of six weakenings gives one that does. With three clients and three sites it had 45 million states, and none either.
 
 ## When to go elsewhere

@@ -11,7 +11,7 @@
 //
 // Every stage from held onwards is a prefix of each log, so a mesh.Vector describes it.
 // Of an entry's contents the package knows only its size and its causes, through the functions given to New.
-// docs/protocol.md explains why the commit rule is safe.
+// journal/decisions/protocol-in-full.md explains why the commit rule is safe.
 package shardlog
 
 import (

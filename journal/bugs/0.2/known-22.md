@@ -11,7 +11,7 @@ The edit was on just those two disks. No rule can bring it back, so all that can
 They waited only if both disks were empty or replaced, or if C knew of a commit that was missing. They did not wait merely because two disks were known to be old.
 
 ## Fix
-Now they do ([the rule](../../../docs/protocol.md#two-bad-disks), in `core/view/old_disks.go`), and `status` names the two sites and the override.
+Now they do ([the rule](../../decisions/protocol-in-full.md#two-bad-disks), in `core/view/old_disks.go`), and `status` names the two sites and the override.
 A disk is known to be old if `disk restore` marked it, or if it lacks a vote or a promise that a running C had from it. Its replica writes that down, since catching up hides it.
 They still go on if C is one of two voters, or if C heard one of them at work less than 15 s before the first restarted. Before, C could have been cut off for a week.
 

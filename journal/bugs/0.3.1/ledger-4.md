@@ -11,7 +11,7 @@ With a site retired, only the partner and the new host know of a takeover. The o
 The model had assumed that away ("a pledged zombie counts as a bad disk"), though the cluster makes such zombies by itself. The simulator's faults of groups were too short to retire a site.
 
 ## Fix
-The law: **no view is formed with a host that has been replaced.** A new incarnation needs [witnesses](../../../docs/protocol.md#taking-over-beside-a-retired-site) before it joins a replica that is pledged to its site. A neighbour that hears too few makes no claim, so that a heal finds the old hosts in place.
+The law: **no view is formed with a host that has been replaced.** A new incarnation needs [witnesses](../../decisions/protocol-in-full.md#taking-over-beside-a-retired-site) before it joins a replica that is pledged to its site. A neighbour that hears too few makes no claim, so that a heal finds the old hosts in place.
 
 The new model found four holes in our first rules:
 - The partner must itself be a witness, or it can serve two takeovers out of order.

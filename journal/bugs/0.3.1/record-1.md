@@ -7,7 +7,7 @@ Found by a tester of the core. The neighbour answered 503, and the retry got 429
 Nothing told the host that the neighbour had given that copy up.
 
 ## Fix
-The law: **a forwarded request is never logged after its sender has reported a failure.** It has a [lease](../../../docs/protocol.md#passing-requests-on), which the replica checks at each try. That covers edits, reservations, and the hold of a model call, which would have been charged in full.
+The law: **a forwarded request is never logged after its sender has reported a failure.** It has a [lease](../../decisions/protocol-in-full.md#passing-requests-on), which the replica checks at each try. That covers edits, reservations, and the hold of a model call, which would have been charged in full.
 A tester found that a second hop, during an upgrade, got a lease of its own (`halves-5`). It now ends within the first.
 
 ## Tried and failed
