@@ -99,7 +99,7 @@ func (r *run) week(ctx context.Context) error {
 			needed[lawyerOf(m)] = append(needed[lawyerOf(m)], paperOf(number).name)
 		}
 	}
-	if err = errors.Join(err, r.awaitWords(ctx), r.Nodes.Restart(), r.Nodes.WaitReady(ctx), r.catchUp(ctx, before.Next, len(changed))); err != nil {
+	if err = errors.Join(err, r.awaitWords(ctx), r.Nodes.Stop(), r.startAll(ctx), r.catchUp(ctx, before.Next, len(changed)), r.awaitWords(ctx)); err != nil {
 		return err
 	}
 	asked := 0

@@ -77,7 +77,7 @@ func (x *Index) closeLocked() (err error) {
 
 // Close keeps what has been written, unless ctx ends first.
 func (x *Index) Close(ctx context.Context) error {
-	err := x.flush(ctx)
+	err := x.Flush(ctx)
 	x.inUse.Lock()
 	defer x.inUse.Unlock()
 	return errors.Join(err, x.closeLocked())
@@ -94,7 +94,8 @@ func (x *Index) Discard() error {
 	return err
 }
 
-func (x *Index) flush(ctx context.Context) error {
+// Flush makes what has been written outlast a crash.
+func (x *Index) Flush(ctx context.Context) error {
 	if x.db == nil || x.Err() != nil {
 		return x.Err()
 	}
@@ -151,7 +152,7 @@ func (x *Index) compact(ctx context.Context, shards []mesh.Shard) error {
 		}
 	})
 	if err == nil {
-		err = x.flush(ctx)
+		err = x.Flush(ctx)
 	}
 	for i := 0; i < len(shards) && err == nil; i++ {
 		err = x.db.Compact(ctx, []byte{byte(shards[i])}, []byte{byte(shards[i]) + 1}, false)

@@ -26,6 +26,8 @@ const (
 	unhostedFor = time.Minute
 	// These bound a burst of indexing. Each round looks at every backlog, which too short a burst would not repay.
 	leastCredit, mostCredit = 50 * time.Millisecond, 250 * time.Millisecond
+	// worthFlushing is how many documents a node at rest would rather write out than index again after a crash.
+	worthFlushing = 1000
 	// mostDebt is for a document that took long because the process was held up, and not by its work.
 	mostDebt = 5 * time.Second
 )
@@ -41,6 +43,7 @@ type indexer struct {
 	resumeAt        time.Time // after a failure
 	firstShard      [ranks]int
 	hasWorkLeft     bool
+	unflushed       int // documents, at most
 }
 
 // KeepIndexing runs until the node stops.
@@ -166,6 +169,9 @@ func (x *indexer) round() {
 	if now.After(x.scrubAt) {
 		x.saveBookmarks()
 		began := time.Now()
+		if x.unflushed >= worthFlushing && !x.hasWorkLeft {
+			x.unflushed, _ = 0, x.index.Flush(x.ctx)
+		}
 		_ = x.index.Scrub(x.ctx)
 		x.scrubAt = time.Now().Add(min(scrubEvery+10*time.Since(began), longestScrubPause))
 	}
@@ -236,6 +242,7 @@ func (x *indexer) update(b *backlog, h *loop.Host, doc string) error {
 		return err
 	}
 	x.indexed.Inc()
+	x.unflushed++
 	x.cover(b, h)
 	return x.index.Put(doc, e.terms, e.open.encode())
 }
