@@ -32,7 +32,7 @@ A row for each document lists its terms, so an edit writes only the words that c
 - **An idle shard is not asked.** Its status says whether anything has been committed. An idle node compares 64 statuses each second, and one without documents has no index files.
 - **A backlog is bounded, and erasures pass it.** At most 256 documents of a shard wait in memory, and its cursor stops until there is room. A second cursor then looks ahead for erasures alone.
 - **Erasing rewrites the shard's range twice, and starts a new manifest.** A deletion's key has the term too, and Pebble may only move it to the last level. The manifest has each table's first and last key.
-- **A new timeline indexes the shard anew.** No change tells of an edit that was given up. Keeping each entry's version would let most be kept, and was left for later.
+- **A new timeline indexes the shard anew, if it has lost an entry that the index may show.** No change tells of an edit that was given up. At first any new timeline did so, and [so did every reboot](../measurements/check-of-search.md).
 - **A document of over 50,000 different words has one term that every search asks for.** That bounds an entry's memory, and it is still found.
 
 Two bugs were found by the index's own tests: a sequence of shards that could be gone through only once, and an iterator's error that the next shard's bounds cleared, so that a damaged table read as empty.

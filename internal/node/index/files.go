@@ -144,6 +144,9 @@ func (x *Index) Scrub(ctx context.Context) error {
 	})
 }
 
+// nearShards apart or less, two are compacted together. A large table has about so many, and would else be rewritten for each.
+const nearShards = 8
+
 // compact first writes something that spans each shard and changes nothing, since Pebble rewrites a table only to merge another into it.
 func (x *Index) compact(ctx context.Context, shards []mesh.Shard) error {
 	err := x.write(func(b *pebble.Batch) {
@@ -154,8 +157,12 @@ func (x *Index) compact(ctx context.Context, shards []mesh.Shard) error {
 	if err == nil {
 		err = x.Flush(ctx)
 	}
-	for i := 0; i < len(shards) && err == nil; i++ {
-		err = x.db.Compact(ctx, []byte{byte(shards[i])}, []byte{byte(shards[i]) + 1}, false)
+	for len(shards) > 0 && err == nil {
+		n := 1
+		for n < len(shards) && shards[n]-shards[n-1] <= nearShards {
+			n++
+		}
+		err, shards = x.db.Compact(ctx, []byte{byte(shards[0])}, []byte{byte(shards[n-1]) + 1}, false), shards[n:]
 	}
 	return err
 }

@@ -89,7 +89,7 @@ func TestAScrubLeavesNoTermOfARemovedDocument(t *testing.T) {
 		for i := 0; hasCompany && i < 300; i++ {
 			must(t, x.Put(fmt.Sprint("other", i), []Term{termAt([]byte("common"))}, nil))
 		}
-		must(t, x.Put("lease", secrets, []byte("note")), x.Flush(t.Context()), x.Put("lease", secrets[1:], nil), x.flush(t.Context()))
+		must(t, x.Put("lease", secrets, []byte("note")), x.Flush(t.Context()), x.Put("lease", secrets[1:], nil), x.Flush(t.Context()))
 		if len(left()) != len(secrets) {
 			t.Fatalf("before the scrub, the search finds only %v", left())
 		}
