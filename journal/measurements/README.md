@@ -76,3 +76,4 @@ Each is a record of one build. The fixes that it led to stand, but its figures a
 - [Sieves, drafts and rounds](check-of-sieves-and-rounds.md): no wrong answer, and a load that ran out of descriptors.
 - [Day, Peak and overload in 0.4](day-and-peak-in-0.4.md): what the last changes gained, the profiles, and where each missed aim is explained.
 - [Settling](check-of-settling.md): a death that went unnoticed, shards handed to blank replicas, and a third as many moves.
+- [The table of waits, again](waits-again.md): slow disks cost seconds, and a site far behind on a thin line is worse.

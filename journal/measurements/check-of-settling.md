@@ -7,7 +7,7 @@ It tried [moves in rounds, stretched limits and the one standing](../decisions/s
 | | how |
 | --- | --- |
 | A site whose links had come and gone took up to 19 s to notice a death, and over 3 s to rejoin | an existing test of the simulator, in 8 of 25 seeds |
-| With a disk hung and another site lost, up to 11 shards went to blank replicas. They then waited for that site, though the disk was mended | real processes, in 3 of 5 runs. Now every shard moves within 6.6 s, in 4 of 4 |
+| With a disk hung and another site lost, up to 11 shards went to blank replicas. They then waited for that site, though the disk was mended | real processes, in 3 of 5 runs. Since the fix none has, in 7 runs. In 6 every shard moved within 7 s, and in one some waited for the disk |
 | Late nodes never took over from a neighbour that faltered, even once their site was retired for it | the logs of the run below, and then the simulator |
 
 ## Moves under a steady load
@@ -27,3 +27,11 @@ The old and new rules judged a million random sets of states. They differed only
 That successor is now judged as it would be had it not moved.
 
 Seed 492 of `TestCapsUnderFaults` is [`set-aside-1`](../../docs/known-issues/set-aside-1.md). All three sites crashed, and one was replaced while its process ran on. That process held one entry of its own that had never left it.
+
+## Also passed
+
+- The simulator's kinds of runs with node groups, on their usual seeds, and most on new ones. 200 new seeds of plain faults, and a share of that for old disks, seals, returns and overrides. 40 new seeds for each of five tests of handoffs beside a lost site.
+- All seven tests of `check/upgrade`, and 24 tests of handoffs, takeovers and stops on real processes.
+- Six nodes that were all stopped again and again for 70 s, as in [the decision](../decisions/settling.md): after the fixes, 6 views were entered, and nothing was retired or moved.
+
+[The table of waits](waits-again.md) was run on the same build.
