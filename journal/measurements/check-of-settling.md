@@ -32,6 +32,7 @@ Seed 492 of `TestCapsUnderFaults` is [`set-aside-1`](../../docs/known-issues/set
 
 - The simulator's kinds of runs with node groups, on their usual seeds, and most on new ones. 200 new seeds of plain faults, and a share of that for old disks, seals, returns and overrides. 40 new seeds for each of five tests of handoffs beside a lost site.
 - All seven tests of `check/upgrade`, and 24 tests of handoffs, takeovers and stops on real processes.
+- After the last fix, the independent rig on six nodes: 19 kills, stops, pauses, reboots, cuts, hung disks and a wipe, beside about 15,000 edits. No answer broke a promise.
 - Six nodes that were all stopped again and again for 70 s, as in [the decision](../decisions/settling.md): after the fixes, 6 views were entered, and nothing was retired or moved.
 
 [The table of waits](waits-again.md) was run on the same build.
