@@ -29,7 +29,7 @@ The folder is kept. Ten million documents take about 25 GB. See docs/bench.md.`,
 	flags.StringSliceVar(&o.Only, "only", nil, "take only these steps: "+strings.Join(cold.Steps(), ", "))
 	flags.IntVar(&o.Requests, "requests", 100, "of each kind that is timed")
 	flags.DurationVar(&o.Idle, "idle", 10*time.Second, "how long to watch the idle nodes")
-	flags.IntVar(&o.Missed, "missed", 20_000, "new documents that a site misses while it is away")
+	flags.IntVar(&o.Missed, "missed", 80_000, "new documents that a site misses while it is away")
 	flags.Var(&o.Memory, "memory", "each node's budget")
 	flags.IntVar(&o.Port, "port", 0, "the first of the nodes' ports for clients (default: free ones)")
 	flags.StringVar(&o.Binary, "binary", "", serverUsage)

@@ -20,6 +20,7 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 - [Documents apart](documents-apart.md): the shard applies an entry without its text, so a slow or a large document delays only itself.
 - [Chunks](chunks.md): a snapshot lists chunks and holds none; when a replica may vote before they have come.
 - [Partial snapshots](partial-snapshots.md): a wiped shard votes and serves before it has every document's record.
+- [A site that missed an import](stale-returns.md): its donor goes by the index of changes, and new documents are listed after the snapshot.
 - [Settings keep their order](settings.md): one version, one ID and one decision for five kinds of change, and a witness for each wall, share and revocation.
 - [Erasing a document](erasing.md): redacting the log in place, a legal hold that no erasure can beat, and scrubbing the store.
 - [A refill that lost history](whole-history.md): a learner that gave up too soon, and two sites that gave up their logs.

@@ -59,7 +59,7 @@ With a million, 3 of 17,507 edits and 8 of 953 reads failed or were not answered
 - **So does a blank disk while the third site is away or lacks texts**, since every text must then be copied before the install.
 - A name stays in memory for each document whose history is still to come.
 
-So the limit on a shard's documents stays.
+So the limit on a shard's documents stays. The first of these has [since been mended](stale-returns.md).
 
 ## Erasures during a refill
 

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
+	"net/http"
 	"regexp"
 	"slices"
 	"strings"
@@ -209,14 +211,18 @@ func (r *run) erase(ctx context.Context) error {
 	return err
 }
 
-// comeBack has a site miss an import of empty documents.
+// comeBack has a site miss an import. With under a megabyte of it in a shard, the logs would do, and no snapshot would be measured.
 func (r *run) comeBack(ctx context.Context) error {
 	away, donors := r.Nodes[2], r.Nodes[:2]
 	away.Kill()
 	began, before := time.Now(), costOf(donors[0])
 	matter := fmt.Sprint("zz-", began.Unix())
 	err := inParallel(ctx, r.Missed, 1000, func(ctx context.Context, i int) error {
-		_, err := r.admin.Create(ctx, fmt.Sprint(matter, ".missed-", i))
+		name := fmt.Sprint(matter, ".missed-", i)
+		base, err := r.admin.Create(ctx, name)
+		if err == nil {
+			_, err = r.admin.Edit(ctx, name, client.Edit{Base: base, Patches: []client.Patch{{Insert: textOf(i)}}})
+		}
 		return err
 	})
 	if err != nil {
@@ -225,9 +231,6 @@ func (r *run) comeBack(ctx context.Context) error {
 	r.print("created", "%d at %.0f a second; %.0f µs of CPU each", r.Missed, float64(r.Missed)/time.Since(began).Seconds(),
 		costOf(donors[0]).since(before).CPU.Seconds()*1e6/float64(max(r.Missed, 1)))
 	time.Sleep(time.Until(began.Add(20 * time.Second))) // The logs are kept for a site that has only just gone.
-	if err := r.awaitQuiet(ctx); err != nil {
-		return err
-	}
 	donorsCPU := func() float64 { return (costOf(donors[0]).CPU + costOf(donors[1]).CPU).Seconds() }
 	began, cpuBefore := time.Now(), donorsCPU()
 	took, err := r.startOne(ctx, away)
@@ -235,9 +238,10 @@ func (r *run) comeBack(ctx context.Context) error {
 	for status := []byte{}; errors.Join(err, lastErr) == nil && !backfilled.Match(status); time.Sleep(200 * time.Millisecond) {
 		status, err = c.Status(ctx)
 	}
-	r.print("a stale site's return", "%.1f s; whole after %.1f s; peak %d MB; donors' CPU %.1f s",
-		took.Seconds(), time.Since(began).Seconds(), costOf(away).Peak/1e6, donorsCPU()-cpuBefore)
-	if err = errors.Join(err, lastErr); err != nil {
+	snapshots, metricsErr := r.snapshotsInstalled(away)
+	r.print("a stale site's return", "%.1f s; whole after %.1f s; %s snapshots; peak %d MB; donors' CPU %.1f s",
+		took.Seconds(), time.Since(began).Seconds(), snapshots, costOf(away).Peak/1e6, donorsCPU()-cpuBefore)
+	if err = errors.Join(err, lastErr, metricsErr); err != nil {
 		return err
 	}
 	listed := 0
@@ -252,6 +256,19 @@ func (r *run) comeBack(ctx context.Context) error {
 		err = fmt.Errorf("the site lists %d of the %d documents that it missed", listed, r.Missed)
 	}
 	return err
+}
+
+func (r *run) snapshotsInstalled(n *lab.Node) (count string, _ error) {
+	asker := http.Client{Transport: &http.Transport{TLSClientConfig: r.TLS, DisableKeepAlives: true}, Timeout: time.Minute}
+	answer, err := asker.Get(n.URL + "/metrics")
+	if err != nil {
+		return "", err
+	}
+	defer answer.Body.Close()
+	metrics, err := io.ReadAll(answer.Body)
+	_, count, _ = strings.Cut(string(metrics), "\nquillmesh_snapshots_installed_total ")
+	count, _, _ = strings.Cut(count, "\n")
+	return count, err
 }
 
 var backfilled = regexp.MustCompile(`"backfilled": *true`)
