@@ -21,3 +21,15 @@ After it has failed over to a farther site, it takes the longer way for load, an
 
 One run on the lab's links took 16 small files a second, bound by round trips. It was killed and resumed, and left one titled document for each of 600 files.
 A typist's p99 was 85 ms meanwhile, and 88 before. That cluster was never short of cores, so the gain from resting was not measured.
+
+## Using every node
+
+One node took 14 real files a second, with eight under way, since each waits for several round trips. Now every node in `--url` has 32 under way.
+
+- **A shard's files go to one node.** Only a shard's deciding site logs an import, and two nodes would take that role from each other.
+- **A run lists its prefix once,** where it asked about each file. A resumed run still reads every file.
+- **It times each node's titles,** which go the way of an edit, and rests as before.
+- **Several matters are under way at once,** since a matter's first and last files would leave the nodes idle.
+- **A wrong guess:** that a title which was never set has the ETag `"0"`, as a matter has. That would have spared a round trip. Every title was refused, and the refusal passed for somebody else's title.
+
+That gave [84 files a second](../measurements/ten-million.md#importing-beside-peak), of the 200 that we wanted.

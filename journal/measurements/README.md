@@ -76,3 +76,5 @@ Each is a record of one build. The fixes that it led to stand, but its figures a
 - [Sieves, drafts and rounds](check-of-sieves-and-rounds.md): no wrong answer, and a load that ran out of descriptors.
 - [Day, Peak and overload in 0.4](day-and-peak-in-0.4.md): what the last changes gained, the profiles, and where each missed aim is explained.
 - [Settling](check-of-settling.md): a death that went unnoticed, shards handed to blank replicas, and a third as many moves.
+- [Ten million documents](ten-million.md): starts, opens and returns that do not grow, and lists, erasures and imports that miss their aims.
+- [Cold documents](check-of-cold-documents.md): no lost change, but imports without titles, and a measured return that took no snapshot.

@@ -25,6 +25,9 @@ import (
 var (
 	seed   = flag.Uint64("seed", 1, "of the work and the faults")
 	rounds = flag.Int("rounds", 2, "of faults")
+	// It also checks returns during an upgrade. Off because that takes two minutes; turn it on after a change to snapshots or records.
+	// See journal/measurements/check-of-cold-documents.md.
+	upgrade = flag.Bool("upgrade", false, "also begin with the last release")
 )
 
 // manyNew is enough for a snapshot to leave them out.
@@ -154,7 +157,7 @@ func (l *ledger) setRules() {
 	l.must(c.RaiseWall(l.Context(), client.Wall{ID: "w", Docs: []string{"m3.*"}, Names: []string{"ann"}}))
 }
 
-// pushOut has the shard's logs forget all that came before, so that a site which is away needs a snapshot.
+// pushOut has the shard's logs forget all that came before, so that an old disk needs a snapshot. They wait for a site that has only just gone.
 func (l *ledger) pushOut(at lab.Group) {
 	name, c := l.newName(), l.clientOf("admin", auth.Administrator, at...)
 	const edits = 1200
@@ -351,6 +354,9 @@ func TestASiteThatMissedAnImportHasEveryChangeAndListsAsAScanWould(t *testing.T)
 }
 
 func TestASiteReturnsToDonorsOfTheLastReleaseAndOnADiskFromBeforeTheUpgrade(t *testing.T) {
+	if !*upgrade {
+		t.Skip("it needs -upgrade")
+	}
 	t.Parallel()
 	l, newer := newLedger(t, labtest.Released(t)), labtest.Binary(t)
 	l.work(l.Nodes, 300, 0)

@@ -68,6 +68,7 @@ var declared = []rule{
 		`^plain internal/check/conformance .*(ASettlementAfterExpiry|WordingsOutlastExpiry|TheRetryOfAnOutdatedSuggestion)`,
 		`FormattingThatRacedAtSitesOfTheLastRelease`, `ErasedTextLeavesAStoreThatWasSetAsideThough`),
 	these(shared(2, 6), `^plain internal/check/conformance .*(AfterAnUpgrade|AnUpgradeKeeps|ChangesOfFormat8|AnOldSuggestionConflictsOnly|ConvertedCopies)`),
+	these(shared(2, 2), `^plain internal/check/cold `),
 
 	// Short tests whose clusters are under load.
 	these(shared(3, 2), `^race internal/check/(verify|verify/calls|verify/reviews|attack|bench) `),
