@@ -73,3 +73,25 @@ func TestNoDocumentIsLeftOutWhoseSecondMakingAnEarlierBuildMayHaveApplied(t *tes
 		t.Errorf("a site that has its own record is sent %d, and %d are left out: %v", len(docs), leftOut, err)
 	}
 }
+
+// With 16,384 records read and decoded for each page, the donors of ten million documents were asked again faster than they could answer.
+func TestAPageThatPassesOverRecordsReadsFewAndDecodesNone(t *testing.T) {
+	const limit = 64
+	r := newRig(t, 1<<30)
+	for i := range 20 * limit {
+		r.applied[i%mesh.Sites] += 1 << (i % 20)
+		r.Create(fmt.Sprintf("d%04d", i), r)
+	}
+	r.save()
+	allocations := testing.AllocsPerRun(1, func() {
+		if names, next, err := r.tables.Page("", limit, r.applied); len(names) > 0 || next == "" || next > "d0512" || err != nil {
+			t.Errorf("it lists %d, and goes on from %q: %v", len(names), next, err)
+		}
+	})
+	plainScan := testing.AllocsPerRun(1, func() {
+		r.must(r.tables.Disk.Scan(r.tables.Records, r.tables.Records.Named("d0513"), func(_, _ []byte) bool { return true }))
+	})
+	if allocations > plainScan+limit {
+		t.Errorf("it makes %.0f allocations, and a scan of its rows %.0f", allocations, plainScan)
+	}
+}

@@ -304,32 +304,30 @@ func (t Tables) ErasedOwners(from string) (docs []*pb.NamedDocument, err error) 
 	return docs, nil
 }
 
-// readsPerListed bounds the work of a page whose asker has most of the records.
-const readsPerListed = 64
+// readsPerListed bounds the work of a page whose asker has most of the records. All of a node's shards may be asked at once,
+// and each is asked again if its answer takes a second. So their pages together must take far less.
+const readsPerListed = 8
 
 // Page lists up to limit names of records and tombstones from the given one on, and the name that follows them, if any does. It is for a job.
 // It passes over the records that were last changed within some entries, unless those are none.
 func (t Tables) Page(from string, limit int, changedAfter mesh.Vector) (names []string, next string, err error) {
 	reads := 0
-	var malformed error
 	// Records come first, since an erasure replaces one with a tombstone.
 	err = t.Disk.Scan(t.Records.Named(from), t.Records.End(), func(key, row []byte) bool {
 		if reads++; len(names) == limit || reads > readsPerListed*limit {
 			next = t.Records.NameOf(key)
 			return false
 		}
-		var m *pb.Document
-		m, malformed = decodeFields("in a listing", row, touchedField)
-		if changedAfter == (mesh.Vector{}) || !changedAfter.Includes(pb.Vector(m.GetTouched())) {
+		if touched, ok := touchedOf(row); !ok || changedAfter == (mesh.Vector{}) || !changedAfter.Includes(touched) {
 			names = append(names, t.Records.NameOf(key))
 		}
-		return malformed == nil
+		return true
 	})
 	to, end := t.Tombstones.End(), len(names)+limit
 	if next != "" {
 		to = t.Tombstones.Named(next)
 	}
-	err = errors.Join(err, malformed, t.Disk.Keys(t.Tombstones.Named(from), to, func(key []byte) bool {
+	err = errors.Join(err, t.Disk.Keys(t.Tombstones.Named(from), to, func(key []byte) bool {
 		names = append(names, t.Tombstones.NameOf(key))
 		return len(names) <= end
 	}))

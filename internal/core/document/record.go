@@ -83,6 +83,29 @@ func decodeFields(name string, row []byte, fields ...protowire.Number) (*pb.Docu
 	return decodeRecord(name, wanted)
 }
 
+// touchedOf reads that field alone, and allocates nothing. It reports false if the row is not as this build would write it.
+func touchedOf(row []byte) (touched mesh.Vector, ok bool) {
+	for len(row) > 0 {
+		field, kind, length := protowire.ConsumeField(row)
+		if length < 0 {
+			break
+		}
+		if field == touchedField && kind == protowire.BytesType {
+			_, _, tag := protowire.ConsumeTag(row)
+			numbers, _ := protowire.ConsumeBytes(row[tag:])
+			for site := 0; site < mesh.Sites && len(numbers) > 0; site++ {
+				if touched[site], length = protowire.ConsumeVarint(numbers); length < 0 {
+					return touched, false
+				}
+				numbers = numbers[length:]
+			}
+			return touched, len(numbers) == 0
+		}
+		row = row[length:]
+	}
+	return touched, false
+}
+
 // eachRecord visits the saved records whose names sort from the given one on, until visit returns false.
 func (t Tables) eachRecord(from string, visit func(name string, m *pb.Document) bool) error {
 	var malformed error
