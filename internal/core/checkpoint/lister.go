@@ -21,7 +21,12 @@ type Lister struct {
 	donor mesh.SiteSet // of the pages
 	page  *pb.RecordRequest
 	wait  transfer.Wait
+
+	pagesBeingRead int // for other sites
 }
+
+// mostPagesBeingRead is one for each other site. Without a bound, a slow donor would get slower with each reminder. One that is dropped is asked for again.
+const mostPagesBeingRead = mesh.Sites - 1
 
 // maxAnswers may wait for their entries. One that is dropped is asked for again.
 const maxAnswers = 256
@@ -39,6 +44,14 @@ func (l *Lister) Serve(m *pb.RecordRequest, reply transfer.Reply) {
 		l.writer.Need() // It will ask again.
 		return
 	}
+	pages := 0
+	if len(m.Names) == 0 {
+		pages = 1
+	}
+	if l.pagesBeingRead+pages > mostPagesBeingRead {
+		return
+	}
+	l.pagesBeingRead += pages
 	tables, limit := l.config.Tables.Docs, l.config.PageRecords
 	l.config.Start(job.Quick, func() job.Result {
 		var pageErr, err error
@@ -49,7 +62,10 @@ func (l *Lister) Serve(m *pb.RecordRequest, reply transfer.Reply) {
 		answer.Documents, err = tables.Named(names)
 		owners, ownersErr := tables.ErasedOwners(m.From)
 		answer.Documents = append(answer.Documents, owners...)
-		return job.Result{Err: errors.Join(pageErr, err, ownersErr), Then: func() { reply(answer) }}
+		return job.Result{Err: errors.Join(pageErr, err, ownersErr), Then: func() {
+			l.pagesBeingRead -= pages
+			reply(answer)
+		}}
 	})
 }
 

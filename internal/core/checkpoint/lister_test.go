@@ -70,3 +70,21 @@ func TestARecordIsTakenOnlyOnceItsEntriesAreCommittedHere(t *testing.T) {
 		}
 	}
 }
+
+func TestRemindersPileUpNoPagesAtASlowDonorAndHoldUpNoName(t *testing.T) {
+	l := newLister(t, 0, false)
+	var jobs []func() job.Result
+	l.config.Start = func(_ job.Class, run func() job.Result) { jobs = append(jobs, run) }
+	for range 2 {
+		for range 10 {
+			l.Serve(&pb.RecordRequest{}, func(proto.Message) {})
+		}
+		if l.Serve(&pb.RecordRequest{Names: []string{"lease"}}, func(proto.Message) {}); len(jobs) != 3 {
+			t.Fatalf("ten requests for a page and one for a name start %d jobs", len(jobs))
+		}
+		for _, run := range jobs {
+			run().Then()
+		}
+		jobs = nil
+	}
+}
