@@ -24,13 +24,13 @@ Only the last two were built. The others are reasoned, and were written down aft
   The snapshot is dropped if the receiver has moved on since it asked.
 - **Births begin with format 13.** At first they did not. But 0.3.1 copies a record with the fields that it does not know, and applies a second making without saving it. That birth was then missing, and a site that had only that one would have kept an old record.
 - **A donor trusts its index only beyond a noted place:** its first checkpoint with format 13 on, and after each snapshot or listing of its own. An earlier build saves records without their rows. For an older asker it reads every record, as before.
-- **A page of the listing passes over the records that the asker has,** up to 64 for each that it may send.
+- **A page of the listing passes over the records that the asker has,** up to 8 for each that it may send. With 64, and no bound on the pages being read, [the donors were swamped](../measurements/ten-million.md#a-return-that-swamped-its-donors).
 - **The cap is a million, and stays.** A whole snapshot is one message, and a blank disk still needs one while the third site is away. So does a stale one that missed many new documents.
 
 ## What still grows
 
 - The records of changed documents that the disk already had come in one snapshot, at 1.4 KB of memory each.
-- The listing reads every record of the shard at its donor, though it sends few.
+- The listing reads every record of the shard at its donor, though it sends few. That takes about a minute at ten million.
 - A donor reads all of the shard's tombstones.
 - If a listing takes over a minute, the index of that shard's words is made anew.
 

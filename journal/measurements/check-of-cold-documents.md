@@ -7,6 +7,7 @@ It checked [stale returns](../decisions/stale-returns.md), [the list's index](..
 | | |
 | --- | --- |
 | **No file of a folder got its title.** | The import named an ETag that no title has, and took the refusal for somebody else's title. An existing test showed it, and had not been run. Mended. |
+| **At ten million, a return swamped its donors,** and did not end. | Reminders piled up reads of pages. [Mended](ten-million.md#a-return-that-swamped-its-donors). |
 | **A site could keep an old record.** | It needed two sites to make one document at once, 0.3.1 to take a snapshot between the two, and then a missed import. It was found by reading, and shown in a unit test. Births now begin with format 13. |
 | **The measured return took no snapshot.** | 20,000 empty documents fit in the logs. The site now misses 80,000 with texts, and the snapshots are counted. Its last step also listed the wrong matter, and so had never passed. |
 | **Idle was measured too soon.** | The index of words is written in bursts, so a busy node passed for a quiet one. A step now waits for it. |
@@ -17,7 +18,7 @@ It checked [stale returns](../decisions/stale-returns.md), [the list's index](..
 **Returns** ([`returns_test.go`](../../internal/check/cold/returns_test.go)). A record of all that was acknowledged is held against the returned site: texts, titles, named versions, legal holds, erasures, refilings, and a search of the texts.
 The site missed 1,100 or 20 new documents of one shard, and 250 changes, on an old disk, while away or on an empty disk. It was killed up to twice on its way back, beside more work.
 With `-upgrade`, each node in turn comes back from 0.3.1 as this build, at first to two donors of 0.3.1. Then one returns on a disk from before format 13.
-SEEDS
+Four seeds of five or six rounds passed, and four upgrades. Not every round of those needed a snapshot.
 
 The test fails if a snapshot's receiver lists nothing, or if its donor passes over named versions. At first it missed the second, since a site that is away for only seconds needs no snapshot. Its first rounds now use old disks.
 
