@@ -50,7 +50,14 @@ A shard then got a bound of two pages being read at once. That is only for slowe
 
 ## Peak beside ten million
 
-Not measured yet.
+Two pairs of runs of 10 s, by turns, on the same four cores, with security on.
+
+| | p50 above the floor | p99 | a node's cores |
+| --- | --- | --- | --- |
+| an empty cluster | 5.2 and 5.7 ms | 36 and 29 ms | 0.8 |
+| ten million, with the index of words being made | 10.7 and 8.6 ms | 43 and 38 ms | 1.4 |
+
+The aim was that p99 moves by under 2 ms. It moved by 7 and 9, so that is **not shown**. The extra CPU is probably that index's, and it filled the four cores. No run had quiet cores, or a whole index.
 
 ## Importing beside Peak
 
