@@ -68,6 +68,7 @@ var declared = []rule{
 		`^plain internal/check/conformance .*(ASettlementAfterExpiry|WordingsOutlastExpiry|TheRetryOfAnOutdatedSuggestion)`,
 		`FormattingThatRacedAtSitesOfTheLastRelease`, `ErasedTextLeavesAStoreThatWasSetAsideThough`),
 	these(shared(2, 6), `^plain internal/check/conformance .*(AfterAnUpgrade|AnUpgradeKeeps|ChangesOfFormat8|AnOldSuggestionConflictsOnly|ConvertedCopies)`),
+	these(shared(2, 2), `^plain internal/check/cold `),
 
 	these(shared(2, 3), `^plain internal/check/restoring .*(ARestoreHasWhat|ASecondRestore|DifferentMoments|ARestoreInPlace)`),
 
