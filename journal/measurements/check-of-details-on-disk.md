@@ -35,7 +35,7 @@ One cluster then had two such sites, and a third that kept everything. Six write
 
 Three nodes and the load shared the four cores: 1,500 edits/s in batches of 20, in documents of 10 KB, with 30 new writers every 15 s. That is an eighth of the rate of [the first such runs](../decisions/shelved-versions.md), so the memory and the documents are fewer too. Figures are of one node.
 
-**At 512 MiB and 400 documents, for 15 minutes,** the rate held. The texts' share is 130 MB. Tests of this change ran at a low priority in minutes 17 to 20.
+**At 512 MiB and 400 documents, for 29 minutes,** the rate held. The texts' share is 130 MB. Tests of this change ran at a low priority in minutes 17 to 20.
 
 | minute | edits/s | worst p99 of 15 s, ms | texts, MB | live heap, MB | CPU an edit, µs | resident, MiB |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -54,8 +54,22 @@ Three nodes and the load shared the four cores: 1,500 edits/s in batches of 20, 
 | 13 | 1,501 | 231 | 70 | 202 | 669 | 417 |
 | 14 | 1,469 | 192 | 69 | 211 | 646 | 423 |
 | 15 | 1,500 | 186 | 71 | 204 | 640 | 414 |
+| 16 | 1,488 | 234 | 70 | 209 | 632 | 427 |
+| 17 | 1,478 | 384 | 70 | 208 | 583 | 435 |
+| 18 | 1,496 | 356 | 72 | 212 | 528 | 441 |
+| 19 | 1,486 | 359 | 70 | 218 | 602 | 475 |
+| 20 | 1,509 | 142 | 70 | 208 | 617 | 431 |
+| 21 | 1,513 | 439 | 72 | 214 | 581 | 448 |
+| 22 | 1,471 | 225 | 72 | 212 | 676 | 465 |
+| 23 | 1,499 | 222 | 71 | 214 | 628 | 432 |
+| 24 | 1,554 | 232 | 72 | 216 | 599 | 441 |
+| 25 | 1,492 | 395 | 72 | 216 | 656 | 442 |
+| 26 | 1,466 | 244 | 72 | 218 | 672 | 454 |
+| 27 | 1,501 | 229 | 72 | 216 | 615 | 442 |
+| 28 | 1,496 | 303 | 71 | 216 | 702 | 462 |
+| 29 | 1,471 | 147 | 72 | 219 | 654 | 456 |
 
-From the tenth minute the texts had 69 to 71 MB, the live heap 199 to 211, and an edit took 640 to 671 µs, against 418 in the first minute. The draws had 43 MB of that heap. The highest resident memory was 501 MiB, and no round had a retry.
+From the tenth minute the texts had 69 to 72 MB, the live heap 199 to 219, and an edit took 528 to 702 µs, against 418 in the first minute. The heap still gains about 1 MB a minute, which was not traced. The draws had 43 MB of it. The highest resident memory was 510 MiB, and no round had a retry.
 The whole rate of 12,500 edits/s has still not been run for 30 minutes.
 
 **At 256 MiB and 200 documents it is not flat.** The texts' share is 55 MB. Other tests took some of the cores in minutes 3 to 16, and most in the last three of those.
