@@ -67,7 +67,7 @@ The watchers' writes were 16% of one node's CPU, and compactions 15%.
 - **It is still not flat.** A node's CPU rose by a fifth, the typical wait doubled, and resident memory went from 1.9 to about 3 GB, of a budget of 17. We did not find whether those level off.
 - **The faults cost far more than the second that we aim at.** The neighbours of the lost machine took its shards within 3 s and acknowledged on them within 8, and one shard took 19 s. They then copied histories for 40 s, and the site's clients waited for seconds meanwhile. After the freeze that took 70 s.
   A fault of the load adds to these waits: see below.
-- **A handoff breaks off a read of the ledger,** which must then begin again. With 36 million charges that is minutes, and shards went on moving after the load had ended.
+- **Reads of the ledger were broken off 14 times,** and had to begin again: five times as a host did not answer, while shards were being handed back, and nine as the load stopped reading. We did not trace the five, which a kept copy should prevent. With 36 million charges that is minutes, and shards went on moving after the load had ended.
 
 ### Every machine loses its power
 
