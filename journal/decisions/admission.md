@@ -120,3 +120,8 @@ the "half" that followed was then all that the nodes could carry. That is the li
 
 - **We have not shown 90% of a ceiling that was measured.** Nodes of one core carried 20,200 edits a second for 5 s, and 12,700 when offered three times that in batches, in one run beside other tests.
 - **Day still collapses:** see [overload-day-1](../bugs/0.3/overload-day-1.md).
+
+## When refusals begin, since
+
+Nothing is refused while those who queue can still be answered in time, or while new edits come more slowly than the node answers, unless one has queued for 3 s. So a burst or a stall costs only a wait.
+A flood is refused after 0.3 s: that is three times the node's recent rate, with over 8,192 edits queued, and more than it answers in 2.5 s. Searches and outlines give way first, because they begin agents' tasks.

@@ -173,3 +173,10 @@ The other fix came from [a heap profile of a hundred documents](../measurements/
 - Nothing bounds how much of the disk one credential takes, and nothing can be deleted.
 - A snapshot lists all of a shard's documents in one message, and no share counts it. In `tiny-refill` on a busy machine, encoding it held the donor's loop for up to 316 ms, and decoding it the wiped site's for 375.
 - Compressed watches, watches of ranges, cursors and several nodes to a site were not attacked.
+
+## Later rules for texts and disks
+
+When the texts in use do not all fit, the smallest leave first, since they are the quickest to load again. Large ones leave first while together they take over five eighths of the share. A text stays for at least a second, and loads are served in order, so that none is shut out.
+
+Each writer must leave free, above the disk's reserve, as much as it has lately written. Each credential must leave eight of a shard's places free for each document that it has lately created there, up to a quarter of them all.
+These counts halve every hour, but not below what is gone of the room that is kept for others, so that waiting wins a credential only a part of that room.

@@ -59,3 +59,9 @@ Damage to the last synced block of the WAL reads as a torn tail, and a lost WAL 
 
 Nothing reads cold data to find rot early: it is found when a start, a read or a compaction needs it. A batch of many values that are each just under 256 KB still goes through the WAL.
 A full disk stops the node, and with it that node's reads.
+
+## How much damage costs, since
+
+Damage now costs as little as can be told apart. A large value, a text or a piece of history is fetched again by itself. A block of a log, of IDs or of a ledger costs the shards that have rows in it, and the others are carried over to a new store.
+Only the write-ahead log or the manifest costs the whole store, since any row may then be out of date. An image that no site can read is made again from the history, so it is enough that each edit is whole at some site.
+A node reads its disk at about 4 MB a second while all three sites are up, so that damage is found while the other copies are good.

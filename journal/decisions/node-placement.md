@@ -46,3 +46,8 @@ It is now erased only while the rest of its roster is seen running on whole disk
 The p99 of other nodes' documents was 30 ms above the floor, against 36 ms before. Nothing was lost or doubled. On an idle cluster of 3 a site, draining 22 shards took 2.3 s, and a killed node's 32 shards were live elsewhere within 4 s.
 
 Spreading shards by load, runs on 48 machines, and what would break first at 100 and 1,000 nodes a site are in [scale.md](scale.md).
+
+## When the old copy may go
+
+A move erases its old copy only once two other sites' disks are full copies, and have installed a later view than that copy ever did. Until then it takes its shard back if the new host has joined no view and cannot.
+That is also the way out when two sites move one shard at the same moment: both new hosts are blank, so they form no view, and the shard goes back. If the new host may have worked and then lost its disk, the old copy counts as an old disk.

@@ -102,3 +102,14 @@ The scenario `override-lost-cause` stalls without either half. The protocol's mo
 
 One of about 300,000 simulated runs (seed 9000001403274) never recovered. A retired site, with a clock two days ahead, had promised a view change that nobody finished, and that registered an incarnation of C under a very high ballot.
 Each later incarnation of C formed a view with its partner under a lower ballot, then saw that registration, and stopped as if it had been replaced. A proposal for two sites now outbids what the third shows.
+
+## Why some waits must be
+
+A store that trusts a disk after a reboot goes on in most of these cases, and loses acknowledged writes if that disk is an old copy. Three sites cannot do both:
+
+| the wait | why it must be |
+| --- | --- |
+| A site reboots just after another is lost, or two lose power and one stays dark | The two may have acknowledged an edit that the third never got. A return on a copy from just before that edit looks exactly like a run without it. Only a place that hears of each edit before its acknowledgement could tell, and every edit would wait for that. |
+| One site is retired, and a second is lost | Retiring lets C take back a rebooted A without hearing B. If A could also go on with B alone, it could then reboot on an old disk, and C would take it back without those edits. So one of the two cases must wait, unless a fourth place records which pair is at work. |
+| A site reboots while one is retired, and a node of the third is silent | That node may have taken its shards over, and worked with the site that then rebooted on old disks. Nobody else would know. |
+| Some shards wait after two sites have restarted, and all paid edits stop | A waiting shard may have taken tokens whose giving the others have forgotten. That leaves no record, so any of the tokens could be spent twice. |

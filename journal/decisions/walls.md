@@ -40,3 +40,9 @@ A watch used to check its credential and then wait for events, so one batch writ
 | 20,000 shares | 15 MB of heap at each node; 3.9 MB to fill an empty disk; 7 ms for each list of documents |
 
 Editors can make shares, and the list is never pruned, so they are capped at 2,000 a name and 20,000 in all. Administrators are not. A firm that reaches the cap needs shares to move into the shards, or lifted ones to be forgotten, which needs agreement.
+
+## Why a confirmed wall holds everywhere
+
+A node takes no text from another until it has that node's list, so it has a wall before anything that was written after it. It accepts a change only if it has compared its list with other sites in the last 1.5 s.
+So the confirmation waits until a node that has just been cut off can accept no more, and its site has been dropped. It also waits for what that person had under way elsewhere.
+It records which shares, walls and revocations that person had made, and any other of theirs is void. No void one was ever confirmed. A request is checked when it begins, after its body, and before each piece of its answer.
