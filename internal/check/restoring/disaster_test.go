@@ -16,7 +16,12 @@ func TestThreeDestroyedSitesAreRestoredFromTheBucketAlone(t *testing.T) {
 	server := objectstest.Start(t)
 	f := startFirm(t, server.URL+"/firm", lab.Config{Sizes: [3]int{2, 1, 1}})
 	acked, stop := f.load(48)
+	since := time.Now()
 	f.awaitShipped()
+	f.Eventually("the metric to say so too", func() bool {
+		passed := time.Since(since)
+		return f.age(f.Nodes[0]) < passed
+	})
 
 	server.Pause()
 	f.Eventually("the metric to show it", func() bool { return f.age(f.Nodes[0]) > 4*time.Second })
