@@ -94,7 +94,7 @@ type Remark struct {
 	Text string `json:"text"`
 	// External means that it goes to the other side in a Word file. A reply goes only if its comment does.
 	External bool `json:"external"`
-	FromFile bool `json:"from_file"`         // it came in a Word file, so nobody can change it
+	FromFile bool `json:"from_file"`         // it came in a Word file, so nobody can reword or delete it
 	Revision int  `json:"revision"`          // how often its author has changed it
 	InDoubt  bool `json:"in_doubt,omitzero"` // its file may have been another deal's, so any person may set External
 

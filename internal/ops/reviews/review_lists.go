@@ -101,7 +101,7 @@ type Reply struct {
 	Byline
 	Text     string `json:"text"`
 	External bool   `json:"external" jsonschema:"it goes to the other side in a Word file; a reply only if its comment does"`
-	FromFile bool   `json:"from_file" jsonschema:"it came in a Word file, so nobody can change it"`
+	FromFile bool   `json:"from_file" jsonschema:"it came in a Word file, so nobody can reword or delete it"`
 	Revision int    `json:"revision" jsonschema:"how often its author has changed it"`
 	InDoubt  bool   `json:"in_doubt,omitzero" jsonschema:"its file may have been another deal's, so any person may say whether it is external"`
 
