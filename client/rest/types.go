@@ -1019,7 +1019,7 @@ type Reply struct {
 	Time     time.Time `json:"time"`
 	Text     string    `json:"text"`
 	External bool      `json:"external"`          // it goes to the other side in a Word file; a reply only if its comment does
-	FromFile bool      `json:"from_file"`         // it came in a Word file, so nobody can change it
+	FromFile bool      `json:"from_file"`         // it came in a Word file, so nobody can reword or delete it
 	Revision int       `json:"revision"`          // how often its author has changed it
 	InDoubt  bool      `json:"in_doubt,omitzero"` // its file may have been another deal's, so any person may say whether it is external
 	Mentions []string  `json:"mentions,omitzero"`
@@ -1496,7 +1496,7 @@ type Thread struct {
 	Time       time.Time `json:"time"`
 	Text       string    `json:"text"`
 	External   bool      `json:"external"`          // it goes to the other side in a Word file; a reply only if its comment does
-	FromFile   bool      `json:"from_file"`         // it came in a Word file, so nobody can change it
+	FromFile   bool      `json:"from_file"`         // it came in a Word file, so nobody can reword or delete it
 	Revision   int       `json:"revision"`          // how often its author has changed it
 	InDoubt    bool      `json:"in_doubt,omitzero"` // its file may have been another deal's, so any person may say whether it is external
 	Mentions   []string  `json:"mentions,omitzero"`

@@ -1281,7 +1281,7 @@ export interface Reply {
   author: string;
   /** it goes to the other side in a Word file; a reply only if its comment does */
   external: boolean;
-  /** it came in a Word file, so nobody can change it */
+  /** it came in a Word file, so nobody can reword or delete it */
   from_file: boolean;
   id: string;
   /** its file may have been another deal's, so any person may say whether it is external */
@@ -1890,7 +1890,7 @@ export interface Thread {
   /** it goes to the other side in a Word file; a reply only if its comment does */
   external: boolean;
   from: number;
-  /** it came in a Word file, so nobody can change it */
+  /** it came in a Word file, so nobody can reword or delete it */
   from_file: boolean;
   id: string;
   /** its file may have been another deal's, so any person may say whether it is external */
