@@ -36,3 +36,8 @@ A row for each document lists its terms, so an edit writes only the words that c
 - **A document of over 50,000 different words has one term that every search asks for.** That bounds an entry's memory, and it is still found.
 
 Two bugs were found by the index's own tests: a sequence of shards that could be gone through only once, and an iterator's error that the next shard's bounds cleared, so that a damaged table read as empty.
+
+## What indexing may take
+
+So that it does not slow edits, indexing takes an eighth of a node's cores (between a quarter of one and one) only below 200 edits a second. A busier node gives it a twenty-fifth of a core if it has answered a search or a list within a minute, and otherwise a two-hundredth.
+It stops when the disk has less than one and a half times its reserve. `quillmesh_search_indexed_total` counts the documents that it has read.

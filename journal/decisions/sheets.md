@@ -38,3 +38,7 @@ It found one bug, in history 1,887. An author's own words held a note that a col
 One mutant survived at first: the test checked a colleague's formatting only where the undo had not seen it.
 
 A limit that stays: a join beside a concurrent split can give a clause's ID to the wrong part, unlisted.
+
+## Which concurrent value wins
+
+A new value replaces those that its edit's base had. Of concurrent values, an undo loses to anything else, and a sure place beats an unsure or a loose one. From format 13, a place that somebody chose beats one that only followed its words. After that the later base wins, and no clock decides.

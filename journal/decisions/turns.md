@@ -92,3 +92,11 @@ Five rounds of random edits on a table of four cells broke a law in 14 of 240 ne
 - The last paragraph has no line break, so no change could take it away, or out of its cell. A change now says that it does (`DropsLastEnd`). Inferring that from the new words covered only paragraphs that were added behind the table.
 - A change in a note stayed pending though they had deleted the note.
 - A row's new cells went out behind the rows that they replaced.
+
+## What is passed over, and what is refused
+
+A difference gives no notice only if saving a file makes it. That is always so of a date field that shows a day since the turn, a page's number, languages, marks of spelling, and the empty cells and section breaks that LibreOffice adds or drops.
+If their file names another editor than the sent one, it is also so of unused tab stops, cells' margins, a table style's partial borders, hyphenation, fonts for other scripts, the settings for layout, and a shape's lesser properties.
+
+A file without the document's mark is refused if it is the firm's copy or has unsent matter of ours, has another document's mark, has a date of creation or an ID that the sent file lacks and differs in more than tracked changes, or has comments and none of the sent paragraphs.
+Any other is taken. Its new comments are in doubt unless it has most of the sent paragraphs, a comment of this negotiation, or a dated change of ours, since another deal's comments must not go out in our next turn.
