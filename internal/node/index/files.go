@@ -77,7 +77,7 @@ func (x *Index) closeLocked() (err error) {
 
 // Close keeps what has been written, unless ctx ends first.
 func (x *Index) Close(ctx context.Context) error {
-	err := x.flush(ctx)
+	err := x.Flush(ctx)
 	x.inUse.Lock()
 	defer x.inUse.Unlock()
 	return errors.Join(err, x.closeLocked())
@@ -94,7 +94,8 @@ func (x *Index) Discard() error {
 	return err
 }
 
-func (x *Index) flush(ctx context.Context) error {
+// Flush makes what has been written outlast a crash.
+func (x *Index) Flush(ctx context.Context) error {
 	if x.db == nil || x.Err() != nil {
 		return x.Err()
 	}
@@ -143,6 +144,9 @@ func (x *Index) Scrub(ctx context.Context) error {
 	})
 }
 
+// nearShards apart or less, two are compacted together. A large table has about so many, and would else be rewritten for each.
+const nearShards = 8
+
 // compact first writes something that spans each shard and changes nothing, since Pebble rewrites a table only to merge another into it.
 func (x *Index) compact(ctx context.Context, shards []mesh.Shard) error {
 	err := x.write(func(b *pebble.Batch) {
@@ -151,10 +155,14 @@ func (x *Index) compact(ctx context.Context, shards []mesh.Shard) error {
 		}
 	})
 	if err == nil {
-		err = x.flush(ctx)
+		err = x.Flush(ctx)
 	}
-	for i := 0; i < len(shards) && err == nil; i++ {
-		err = x.db.Compact(ctx, []byte{byte(shards[i])}, []byte{byte(shards[i]) + 1}, false)
+	for len(shards) > 0 && err == nil {
+		n := 1
+		for n < len(shards) && shards[n]-shards[n-1] <= nearShards {
+			n++
+		}
+		err, shards = x.db.Compact(ctx, []byte{byte(shards[0])}, []byte{byte(shards[n-1]) + 1}, false), shards[n:]
 	}
 	return err
 }
