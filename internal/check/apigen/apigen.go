@@ -46,6 +46,7 @@ type description struct {
 type operation struct {
 	method, path         string
 	OperationID, Summary string
+	Description          string
 	Tags                 []string
 	Roles                []string `json:"x-roles"`
 	Parameters           []struct {

@@ -46,6 +46,9 @@ func describeOperation(page *strings.Builder, o operation) {
 			fmt.Fprintf(page, "- %s: %s\n", status, describeBody(response))
 		}
 	}
+	if o.Description != "" {
+		fmt.Fprintf(page, "%s\n", o.Description)
+	}
 	var parameters []field
 	for _, p := range o.Parameters {
 		if p.In != "path" {

@@ -165,6 +165,9 @@ func (r route) operation(schemas schemas) object {
 	}
 
 	operation := object{"operationId": r.id, "summary": r.summary, "parameters": parameters, "responses": responses}
+	if notes, has := particulars[r.id]; has {
+		operation["description"] = "- " + strings.Join(notes, "\n- ")
+	}
 	if r.request != nil {
 		_, isOptional := r.request.(rejectRequest)
 		operation["requestBody"] = object{"required": !isOptional, "content": schemas.content(r.request)}

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -117,6 +118,15 @@ func TestOpenAPIDescribesWhatEachRouteTakesAndGives(t *testing.T) {
 	a := r.do("POST /v1/docs/contract/replace", `{"id":"b","base":"v1","old":"may","new":""}`)
 	if err := api.check(api.Components.Responses["problem"], a.Header.Get("Content-Type"), a.body); err != nil {
 		t.Errorf("problem %s: %v", a.body, err)
+	}
+}
+
+func TestParticularsAreOfRoutesThatExist(t *testing.T) {
+	routes := newServer(t.Context(), newFakeNode(), Options{}).routes()
+	for id := range particulars {
+		if !slices.ContainsFunc(routes, func(r route) bool { return r.id == id }) {
+			t.Errorf("no route has the ID %s", id)
+		}
 	}
 }
 
