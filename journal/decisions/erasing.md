@@ -74,3 +74,7 @@ Ten mutants each take out one rule, and all are caught. One, which logs late edi
 - A site that has voted for an erasure, and is cut off before it learns of the commit, has not heard of it.
 - A node of a group keeps its copy of a shard that has moved until the new host has a full one.
 - Backups, freed blocks and clients' copies are [the operator's](../../docs/operations.md#erasing).
+
+## Why the answer takes two seconds
+
+A site that is staler than that takes no edit until it has caught up, and marks its reads as stale. So after the 204 no site charges an edit to the document, or gives its text as fresh.

@@ -53,3 +53,4 @@ The others stay, since each has fewer fields, a day as a string, an embedded str
 Still written by hand, and not compared: a watch's events, which the description lacks, and the page's own shapes for the structure, spend and access.
 
 `docs/api.md` no longer lists the routes. A new route still needs a row in `docs/bounds.md`, since only its author knows its bounds.
+What a program may rely on at one route is in `internal/front/api/particulars.go`, and so in the description and the reference. The API's page keeps the rules that routes share.

@@ -25,3 +25,8 @@ So the tests came first: the clients' table, streams and the page through Debian
 - **TLS 1.2 from trusted proxies,** so that nginx 1.22 needs no setting at all. Not built: it weakens every node to save one line, and the bound on handshakes assumes 1.3. So "by default" in the tests has that one line.
 
 A node cannot mend nginx's limit of 1 MB on a body, or of 60 s on a silent answer. `deploy/nginx.conf` lifts both, and the tests run that very file.
+
+## Downloads prove their end
+
+A download that fails is broken off, and in HTTP/1.0, which nginx speaks to a node by default, its connection is reset. A proxy may still pass that on as a clean end, as nginx does under TLS.
+An archive has an end of its own. Lines have none, so `end_mark=true` ends them with a random word that a header announces.

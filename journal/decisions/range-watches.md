@@ -59,3 +59,8 @@ It sends its first URL, and the last event's ID. That ID is a version, and takes
 | **Put it in the ID of a `status`, and send one after each of those events** | Chosen. A bare version means what it did, and a quiet range's bookmark does not grow too old. |
 
 Only requests with an `EventSource`'s headers get those statuses, so other watchers cost what they did. A break between an event and its status still leaves a bare version, which the API's page tells clients how to notice.
+
+## Resuming in a browser
+
+An `EventSource` cannot change its URL, and sends back only its last event's `id`. So it gets a `status` after every event, whose `id` has the range's version and both its ends.
+If the connection breaks between the two, the browser sends only the version, and the page must resume by hand.

@@ -98,3 +98,11 @@ The simulator's seeds from 30,000,000,000 have calls and budgets among its usual
 - A hold that is saved just as its node dies is charged in full, although the provider heard nothing. Nobody can know that.
 - A shard's table of what each document drew today is not counted in the memory budget. It has one entry of about 60 bytes for each document that spent, and up to 4,096 for agents beyond those under a budget. Nor are reported debts, which last a minute.
 - Reports read the ledgers each time. That suits a pool of millions of tokens a day, and not one of billions.
+
+## Which errors are charged
+
+An error is free only where the provider is known not to bill it: a 4xx but 408, its own error with 500, 503 or 529, the same in a stream before any output, and Anthropic's refusal with no category or with `cyber`, `cryptanalysis` or `general_harms`.
+Some errors come after the model has worked, and are charged: one with a usage, OpenAI's "Could not finish the message" and "The model produced invalid content", Anthropic's "Output blocked", and the codes `tool_use_failed` and `json_validate_failed`.
+A charged error has `X-Should-Retry: false`, since the SDKs would otherwise repeat it, and pay again.
+
+A model's name with `/`, `:` or `@` needs the operator's list, since a router can hide a model that searches the web behind any name.
