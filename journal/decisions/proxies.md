@@ -25,3 +25,17 @@ So the tests came first: the clients' table, streams and the page through Debian
 - **TLS 1.2 from trusted proxies,** so that nginx 1.22 needs no setting at all. Not built: it weakens every node to save one line, and the bound on handshakes assumes 1.3. So "by default" in the tests has that one line.
 
 A node cannot mend nginx's limit of 1 MB on a body, or of 60 s on a silent answer. `deploy/nginx.conf` lifts both, and the tests run that very file.
+
+## Dots, at the node
+
+The DEL protects only our own clients. A node cannot tell a path that a proxy has resolved from one that was meant, so all that it can do is to keep such IDs from being made.
+With security on, a new comment, reply or reservation whose ID has a step `.` or `..` gets 400. Those are what others send `DELETE` to, and the only way to an erasure.
+The host decides, after it has looked for the ID, so the retry of one that 0.3 made still gets its 200. IDs that the product derives have no slash of their own.
+
+| not chosen | why |
+| --- | --- |
+| the same for suggestions and turns | The API promises that an edit's ID, and a turn's, may be any printable ASCII. What is left is [a known issue](../../docs/known-issues/proxy-dots-1.md). |
+| the same under `--insecure` | Anyone can erase there without a trick, and a conformance test has the comment `//x/../yc`. |
+| refusing at the front | A retry across an upgrade would be told that it was never applied. |
+| listing such IDs with the DEL in them | It would cover stored ones too, but the listed ID would not be the one that was sent. |
+| `If-Match` on every erasure | The API promises 204 without it. |

@@ -225,7 +225,23 @@ func (s proxied) useSlashes() {
 }
 
 // useDots has an ID that nginx, if it decodes the path and then resolves its dots, would turn into the document's own path.
+// With security on, only what is never deleted by its ID can have that one.
 func (s proxied) useDots() {
+	id := "root/../../../" + s.Doc
+	s.Want(400, s.ask(`POST $doc/comments {"id":"`+id+`","base":"$base","from":0,"to":3,"text":"Why?"}`))
+	s.Want(400, s.ask(`POST $doc/reservations {"id":"`+id+`","tokens":7}`))
+	s.send(`POST $doc/replace {"id":"` + id + `","base":"$base","old":"30","new":"60","mode":"suggest"}`)
+	s.must(failure(s.client().Accept(s.context(), s.Doc, id)))
+	if got := s.send("GET " + text).Text; got != "Pay in 60 days." {
+		s.Errorf("the text is %q", got)
+	}
+}
+
+// Without security a comment can have such an ID, as can one that an older release made.
+func TestDeletingACommentBehindNginxErasesNoDocument(t *testing.T) {
+	c := labtest.StartWithClient(t, lab.Config{Delays: &lab.Delays{}})
+	s := proxied{newScene(t, c, route{}, 1), startNginx(c, compressing, c.Nodes)}
+	s.prepare(write{})
 	id := "root/../../../" + s.Doc
 	s.send(`POST $doc/comments {"id":"` + id + `","base":"$base","from":0,"to":3,"text":"Why?"}`)
 	s.must(s.client().DeleteComment(s.context(), s.Doc, id))

@@ -27,7 +27,11 @@ type Reservation struct {
 	Bound  *HoldBound // nil for none
 	Tokens int64
 	For    time.Duration // after which an abandoned hold lapses
+	// IsPathlike says that its ID has a step of dots. It is then taken only as the retry of one that an older release made.
+	IsPathlike bool `json:",omitempty"`
 }
+
+var errPathlikeID = problem.New(problem.BadRequest, `a reservation's ID cannot have "." or ".." as a step between slashes: use another`)
 
 // HoldsTokens is for node.Holding.
 func (*Reservation) HoldsTokens() bool { return true }
@@ -50,6 +54,7 @@ func (o *Ops) reserveHere(ctx context.Context, r Reservation) (Hold, error) {
 		return Hold{}, err
 	}
 	request := pool.Request{Kind: pool.Reserve, Tokens: r.Tokens, Hold: key, TTL: r.For, Holder: r.Holder, Spender: pool.SpenderOf(r.Doc, r.Holder.Name)}
+	request.RepeatOnly = r.IsPathlike
 	answer, err := o.holdWithin(ctx, r.Bound, r.Doc, request)
 	if err != nil {
 		return Hold{}, err
@@ -62,7 +67,9 @@ func (o *Ops) holdWithin(ctx context.Context, bound *HoldBound, doc string, requ
 	// A client that hangs up must not end its claim while the hold is still on its way.
 	ctx = context.WithoutCancel(ctx)
 	var refusal error
-	if bound != nil {
+	if request.RepeatOnly {
+		refusal = errPathlikeID
+	} else if bound != nil {
 		refusal = o.claim(ctx, request.Holder, request.Tokens, *bound)
 		if refusal == nil {
 			defer o.node.Board().Tally.Unclaim(request.Holder, request.Tokens)
