@@ -7,6 +7,7 @@ import { tmpdir } from "node:os";
 import { resolve } from "node:path";
 import { type TestContext, test } from "node:test";
 import { eventually, launch, Person } from "./person";
+import { startProvider } from "./provider";
 import { freePorts, startSecure, stop } from "./secure";
 
 function startNginx(t: TestContext, servers: string[]): void {
@@ -103,4 +104,37 @@ test("one balancer can send each of a page's requests to another site", async (t
   await eventually(async () => assert.equal((await read("/v1/docs/lease")).text, "One, two"));
   assert.equal(await ada.text(), "One, two");
   assert.deepEqual(ada.troubles, []);
+});
+
+test("single sign-on returns to a public URL, and may end at another node than it began at", async (t) => {
+  const browser = await launch();
+  t.after(() => browser.close());
+  const [port, unlisted, issuer] = await freePorts(3);
+  const [publicURL, unlistedURL] = [port, unlisted].map((port) => `http://127.0.0.1:${port}`);
+  const settings = `[sign_on]
+issuer = "http://localhost:${issuer}"
+client_id = "quillmesh"
+group = [{ name = "staff", role = "editor", docs = ["*"] }]`;
+  const ofNodes = Array(3).fill(`public_url = "${publicURL}"`);
+  const { urls } = await startSecure(t, `\n${settings}`, { QUILLMESH_SIGN_ON_SECRET: "hush" }, ofNodes);
+  t.after((await startProvider(issuer, [`${publicURL}/`, `${unlistedURL}/`])).stop);
+  const upstream = `upstream all { ${urls.map((url) => `server ${new URL(url).host} max_fails=0;`).join(" ")} }`;
+  startNginx(t, [upstream, byDefault(port, "https://all"), byDefault(unlisted, urls[0])]);
+  const asa = await Person.arrive(browser, "ignored");
+  for (const url of [...urls, publicURL]) {
+    await eventually(async () => assert.equal((await asa.computer.request.get(`${url}/readyz`)).status(), 200));
+  }
+
+  const signOn = "text=Sign in with your firm's account";
+  await asa.page.goto(publicURL);
+  await asa.page.click(signOn);
+  await asa.page.fill("input[name=login]", "asa");
+  await asa.page.click("text=Log in");
+  await asa.page.waitForSelector("text=Signed in as Åsa Berg");
+  assert.equal(new URL(asa.page.url()).origin, publicURL);
+
+  // The provider would send a code there, so it is the node that must refuse.
+  await asa.page.goto(unlistedURL);
+  await asa.page.click(signOn);
+  assert.match((await asa.page.textContent(".complaint:not(:empty)"))!, /public_url/);
 });

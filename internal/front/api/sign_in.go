@@ -49,7 +49,7 @@ func (s *server) readSignIn(c *call, request any, redirect *string) error {
 	}
 	origin, isRoot := strings.CutSuffix(*redirect, "/")
 	if !isRoot || !s.isOurOrigin(origin) {
-		return problem.New(problem.Forbidden, "redirect must be the URL of one of this cluster's nodes, with the path /")
+		return problem.New(problem.Forbidden, "redirect must be the URL of one of this cluster's nodes, with the path /: behind a proxy, give the nodes its address as public_url")
 	}
 	return nil
 }
