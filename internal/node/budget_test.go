@@ -23,7 +23,7 @@ func TestAReadOfAnOldVersionCountsInTheBudget(t *testing.T) {
 	first, err := c.Edit(ctx, "deed", client.Edit{Base: base, Patches: []client.Patch{{Insert: "a"}}})
 	must(t, err)
 	sent := 0
-	// A text packs its old versions away some thousands of edits later, when it is next saved.
+	// A busy text packs its old versions away once it has calmed down, when it is next saved.
 	for counted := false; !counted; {
 		newest, err := c.Read(ctx, "deed", client.ReadOptions{Range: &client.Range{}})
 		must(t, err)
@@ -38,7 +38,7 @@ func TestAReadOfAnOldVersionCountsInTheBudget(t *testing.T) {
 		if sent%40_000 != 0 {
 			continue
 		}
-		time.Sleep(5 * time.Second) // for a text at rest to be saved
+		time.Sleep(45 * time.Second) // 30 s make a calm, which is noticed within 7.5 s, and then a text at rest is saved
 		must(t, v.Stop())
 		must(t, v.Start())
 		for try := 0; try < 5 && !counted; try++ { // A collection may come between the read and the status.

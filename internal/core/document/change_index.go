@@ -83,6 +83,8 @@ type ChangeQuery struct {
 	Kinds change.Kinds
 	Limit int       // at least 1
 	First mesh.Site // whose log is read first. An asker varies it, so that a busy log keeps no other waiting.
+	// Unshown says that no client is told of the page's versions. So a site that is cut off may still serve earlier ones.
+	Unshown bool
 }
 
 // Changes is a page that is still to be read. Read may be called once, on any goroutine.
@@ -130,7 +132,10 @@ func (c *Changes) findUnsaved() {
 	s, wanted := c.set, c.isWanted
 	s.eachUnsaved(func(d *Document) {
 		if changes := d.positions.Changes(wanted); len(changes) > 0 {
-			c.add(d.name, changes, d.VersionAt(d.Show()))
+			if !c.query.Unshown {
+				d.Show()
+			}
+			c.add(d.name, changes, d.VersionAt(d.version))
 		}
 	})
 	for name, t := range s.erasures.pending {

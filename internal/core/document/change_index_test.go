@@ -59,7 +59,7 @@ func TestPagesGiveEachLatestChangeAndEveryMention(t *testing.T) {
 		var begun *Changes
 		place, owed := change.After(0, saved), map[string]uint64{}
 		begin := func() {
-			begun = r.Changes(ChangeQuery{place, change.Told, 1 + draw.IntN(5), mesh.Site(draw.IntN(3))}, saved, r)
+			begun = r.Changes(ChangeQuery{After: place, Kinds: change.Told, Limit: 1 + draw.IntN(5), First: mesh.Site(draw.IntN(3))}, saved, r)
 		}
 		finish := func() bool {
 			page, _ := begun.Read(func(string, Version) string { return "" })

@@ -23,7 +23,6 @@ func (s *Set) Glance(name string) (*Glance, error) {
 	var unsaved []openSegment
 	if d := s.byName[name]; d != nil {
 		if d.IsResident() || len(d.queue) > 0 {
-			d.Show() // The read that follows must have all that is applied, though some is still to be merged.
 			return nil, nil
 		}
 		r, unsaved = &d.record, slices.Clone(d.unsaved)

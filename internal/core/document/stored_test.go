@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/core/change"
 	"quillmesh.dev/quillmesh/internal/core/pb"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/kv"
@@ -68,6 +69,31 @@ func TestAStoredTextIsNotGivenOnceALaterVersionHasBeenShown(t *testing.T) {
 		then(r)
 		if got := r.readEarlier("lease"); got != "no text" {
 			t.Errorf("%s it reads %q", name, got)
+		}
+	}
+}
+
+// The indexer of words follows the changes and glances at each text, but names no version to a client.
+func TestAStoredTextIsStillGivenAfterTheIndexerHasHeardOfALaterVersion(t *testing.T) {
+	query := ChangeQuery{After: change.After(0, mesh.Vector{}), Kinds: change.Told, Limit: 10}
+	unshown := query
+	unshown.Unshown = true
+	for name, c := range map[string]struct {
+		then func(*rig)
+		want string
+	}{
+		"a glance":           {func(r *rig) { r.Glance("lease") }, "Rent"},
+		"the indexer's page": {func(r *rig) { r.Changes(unshown, mesh.Vector{}, r) }, "Rent"},
+		"a follower's page":  {func(r *rig) { r.Changes(query, mesh.Vector{}, r) }, "no text"},
+	} {
+		r := newRig(t, 1<<30)
+		r.apply("lease", "w:1", text.Patch{Insert: "Rent"})
+		r.install(10, "lease")
+		r.apply("lease", "w:11", text.Patch{Insert: "No "})
+		r.note("lease", 0, change.News{Kinds: change.KindsOf(change.Changed)})
+		c.then(r)
+		if got := r.readEarlier("lease"); got != c.want {
+			t.Errorf("after %s it reads %q", name, got)
 		}
 	}
 }

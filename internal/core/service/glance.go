@@ -7,7 +7,8 @@ import (
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
-// Glance asks for a document's newest text, without bringing it into the replica's memory. An answer with no Glimpse means: use a Read.
+// Glance asks for a document's newest text, without bringing it into the replica's memory. An answer with no Glimpse means: use a Read,
+// After the answer's version, since some of what is applied may be still to be merged. That version binds no other reader.
 type Glance struct{ Doc string }
 
 // Glimpse answers a Glance.
@@ -32,7 +33,11 @@ func (q *Glance) try(s *Service, c *call) *problem.Error {
 		return s.refuse(c, errNoText)
 	}
 	if s.config.Fail(err); g == nil {
-		return s.answer(c, Answer{})
+		var applied Answer
+		if d := s.state.Docs.Get(q.Doc); d != nil {
+			applied.Version = s.versionOf(d, d.Version())
+		}
+		return s.answer(c, applied)
 	}
 	at := g.Version.Vector
 	reading := Reading{At: at, Since: at, OldestBase: at, Timeline: s.state.Timeline(), secret: s.signer.secret}

@@ -204,7 +204,7 @@ func (b *backlog) fallBehind() {
 
 func (b *backlog) readChanges(ctx context.Context, h *loop.Host, mark bookmark, room int, now sighting) (read int, more bool, _ error) {
 	isFirst := mark.Secret == [2]uint64{}
-	query := document.ChangeQuery{After: mark.Place, Kinds: bearing, Limit: room, First: mesh.Site(rand.N(mesh.Sites))}
+	query := document.ChangeQuery{After: mark.Place, Kinds: bearing, Limit: room, First: mesh.Site(rand.N(mesh.Sites)), Unshown: true}
 	a, err := h.Call(ctx, &replica.Changes{ChangeQuery: query, Now: isFirst, OwnSite: true})
 	if err != nil {
 		return 0, false, err
@@ -262,7 +262,7 @@ func (b *backlog) erasedAhead(ctx context.Context, h *loop.Host) (docs []string,
 	if !isBehind || !h.Condition().Erasures {
 		return nil, false, nil
 	}
-	a, err := h.Call(ctx, &replica.Changes{ChangeQuery: document.ChangeQuery{After: after, Kinds: change.KindsOf(change.Erased), Limit: mostWaiting}})
+	a, err := h.Call(ctx, &replica.Changes{ChangeQuery: document.ChangeQuery{After: after, Kinds: change.KindsOf(change.Erased), Limit: mostWaiting, Unshown: true}})
 	if err != nil {
 		return nil, false, err
 	}

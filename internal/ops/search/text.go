@@ -22,7 +22,7 @@ type newest struct {
 func (o *Ops) glance(ctx context.Context, doc string) (newest, error) {
 	a, err := o.node.Ask(ctx, mesh.ShardOf(doc), &replica.Glance{Doc: doc})
 	if err == nil && (a.Glimpse == nil || a.Glimpse.Weight > o.node.Answers().Largest()/4) {
-		a, err = o.node.Ask(ctx, mesh.ShardOf(doc), &replica.Read{Doc: doc, Brief: true})
+		a, err = o.node.Ask(ctx, mesh.ShardOf(doc), &replica.Read{Doc: doc, After: a.Version, Brief: true})
 	}
 	return newest{a, o.node.Answers()}, err
 }
