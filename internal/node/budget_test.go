@@ -22,9 +22,7 @@ func TestAReadOfAnOldVersionCountsInTheBudget(t *testing.T) {
 	must(t, err)
 	first, err := c.Edit(ctx, "deed", client.Edit{Base: base, Patches: []client.Patch{{Insert: "a"}}})
 	must(t, err)
-	sent := 0
-	// A busy text packs its old versions away once it has calmed down, when it is next saved.
-	for counted := false; !counted; {
+	for sent := 0; sent < 40_000; {
 		newest, err := c.Read(ctx, "deed", client.ReadOptions{Range: &client.Range{}})
 		must(t, err)
 		edits := make([]string, 1000)
@@ -35,18 +33,15 @@ func TestAReadOfAnOldVersionCountsInTheBudget(t *testing.T) {
 		response, err := http.Post(v.URL+"/v1/edits", "application/json", strings.NewReader(`{"edits":[`+strings.Join(edits, ",")+`]}`))
 		must(t, err)
 		response.Body.Close()
-		if sent%40_000 != 0 {
-			continue
+	}
+	// A busy text packs its old versions away once it has been calm for 30 s. A collection may come between a read and the status.
+	for due := time.Now().Add(3 * patience); ; time.Sleep(time.Second) {
+		old, err := c.Read(ctx, "deed", client.ReadOptions{At: first.Version})
+		if err != nil || old.Text != "a" || time.Now().After(due) {
+			t.Fatalf("nothing has been counted, and the first version reads %q: %v", old.Text, err)
 		}
-		time.Sleep(45 * time.Second) // 30 s make a calm, which is noticed within 7.5 s, and then a text at rest is saved
-		must(t, v.Stop())
-		must(t, v.Start())
-		for try := 0; try < 5 && !counted; try++ { // A collection may come between the read and the status.
-			old, err := c.Read(ctx, "deed", client.ReadOptions{At: first.Version})
-			if err != nil || old.Text != "a" || sent > 200_000 {
-				t.Fatalf("after %d edits nothing has been counted, and the first version reads %q: %v", sent, old.Text, err)
-			}
-			counted = slices.ContainsFunc(statusOf(t, v).Memory.Shares, func(s node.MemoryShare) bool { return s.Name == "decoded" && s.UsedBytes > 0 })
+		if slices.ContainsFunc(statusOf(t, v).Memory.Shares, func(s node.MemoryShare) bool { return s.Name == "decoded" && s.UsedBytes > 0 }) {
+			return
 		}
 	}
 }

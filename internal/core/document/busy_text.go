@@ -25,12 +25,14 @@ func (s *Set) notePace(d *Document) {
 }
 
 // shelveIfCalm makes due what the text would have let go by itself. The text counts in edits, and may now get no more.
+// It waits until every site has been back for a while: sweeps and images of all the busy texts at once would take the cores that a return needs.
 func (s *Set) shelveIfCalm(d *Document) {
 	b, calm := &d.busyText, s.tuning.RecentTime/calmPace
-	if !b.staysWhole || d.text == nil || s.now.Instant.Sub(b.grewAt) < calm {
+	if !b.staysWhole || d.text == nil || s.now.Instant.Sub(max(b.grewAt, s.siteAwayAt)) < calm {
 		return
 	}
 	if b.staysWhole = false; d.text.IsMostlyHistory() {
-		d.recent.due = d.recent.due.Join(d.recent.usedSince(s.now.Instant.Add(-calm)).Meet(b.grewTo[0]))
+		// The spell at the calm's start has the last edits too, which may be all of a burst.
+		d.recent.due = d.recent.due.Join(d.recent.usedSince(s.now.Instant.Add(-calm / 2)).Meet(b.grewTo[0]))
 	}
 }

@@ -350,7 +350,7 @@ func TestOldVersionsCanBeReadWhileTheirImageIsOnItsWayToTheDisk(t *testing.T) {
 // A text that stays whole has no snapshot, so none of its edits is merged twice.
 func TestABusyTextStaysWholeUntilItsEditsOrTheMemoryRunOut(t *testing.T) {
 	t.Parallel()
-	for _, end := range []string{"its edits pause", "memory gets short"} {
+	for _, end := range []string{"its edits pause", "a site has been back a while", "memory gets short"} {
 		r := newSteadyRig(t, 1, 1<<30, 2*time.Minute)
 		r.tuning.GrowthEdits = 1024
 		d := r.Get(r.docs[0])
@@ -370,6 +370,15 @@ func TestABusyTextStaysWholeUntilItsEditsOrTheMemoryRunOut(t *testing.T) {
 		r.pass(10 * time.Second)
 		if edit(3000, time.Millisecond); d.text.HasColdHistory() {
 			t.Fatal("a short stall gave it a cold history")
+		}
+		if end == "a site has been back a while" {
+			for i := range 15 { // A minute away, and 15 s back.
+				r.clock.SiteAway = i < 12
+				r.read(d.name)
+				if r.pass(5 * time.Second); d.text.HasColdHistory() {
+					t.Fatal("it began to shelve while a site could be returning")
+				}
+			}
 		}
 		if end == "memory gets short" {
 			r.node.texts.Add(r.node.limit * 3 / 4)
