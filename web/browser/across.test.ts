@@ -52,6 +52,14 @@ test("across documents", async (t) => {
     await eventually(async () => assert.equal(await page.evaluate(() => String(getSelection())), "gross negligence"));
   });
 
+  await t.test("Back returns to that search", async () => {
+    await page.goBack();
+    await ada.reads(".hits mark", "gross negligence");
+    assert.equal(await page.inputValue("[type=search]"), '"gross negligence"');
+    await page.click(".hits a");
+    await eventually(async () => assert.equal(await page.evaluate(() => String(getSelection())), "gross negligence"));
+  });
+
   await t.test("a change since her last visit is shown until she has looked, and her own is not", async () => {
     await eventually(async () => assert.ok(await client.seen("acme.lease", "Ada")));
     await ada.select("", "capped");

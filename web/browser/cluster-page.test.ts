@@ -48,4 +48,14 @@ test("a link is drawn as its ends see it, though it is relayed or this page cann
   await cluster.order("cut", site("varnholm"), site("northmoor"));
   await says("[data-link='northmoor varnholm']", /relayed/);
   await says("[data-site=northmoor]", /Saving edits/);
+
+  await t.test("a site that has just started, and knows no lag, does not spoil the chart's scale", async () => {
+    const view = await site("northmoor").client.call<object>("/v1/cluster");
+    const body = JSON.stringify(view).replace(/"lag_ms":\d+/g, `"lag_ms":${Date.now()}`);
+    const headers = { "Access-Control-Allow-Origin": "*" };
+    await page.route(`${site("northmoor").url}/v1/cluster`, (route) => route.fulfill({ body, headers }));
+    await says(".card:has(h2:text-is('Lag')) .legend", /Northmoor –/);
+    await says("[data-site=northmoor]", /Saving edits/);
+    assert.doesNotMatch((await page.locator(".card:has(h2:text-is('Lag')) svg").textContent())!, /\d h/);
+  });
 });

@@ -7,7 +7,7 @@ import type { Browser } from "playwright-core";
 import type { Structure } from "../src/api/layout";
 import type { ItemToCheck } from "../src/client";
 import { type Cluster, createDocument, startCluster } from "./cluster";
-import { launch, Person } from "./person";
+import { eventually, launch, Person } from "./person";
 
 let browser: Browser;
 let cluster: Cluster;
@@ -86,6 +86,26 @@ test("the outline nests clauses as their numbers do, whatever their styles", asy
   await open("outlined");
   await ada.reads(".outline .depth-0", "1.A", "2.D", "3.F");
   await ada.reads(".outline .depth-1", "1.1B", "1.2C");
+});
+
+test("Find goes to a clause by its number, and a reload stays there", async () => {
+  const text = Array.from({ length: 300 }, (_, i) => `Clause <${"abcdefghij"[i % 10]}> of many`).join("\n");
+  await createDocument(cluster, "numbered", text);
+  const operations = [{ op: "paragraph", from: 0, to: text.length, set: { list: "legal" } }];
+  await client().edit("numbered", { base: (await client().read("numbered")).version, patches: [], operations });
+  await open("numbered");
+  const showsAtTop = (label: string) =>
+    eventually(async () => {
+      await ada.reads(".outline [aria-current] b", label);
+      assert.ok(await ada.page.locator(".sheet").evaluate((sheet) => sheet.scrollTop > 0));
+    });
+  await ada.press("Control+f");
+  await ada.page.fill("[aria-label=Find]", "clause 160");
+  await ada.page.waitForSelector(".find button:text-is('Go to 160.')");
+  await ada.press("Enter");
+  await showsAtTop("160.");
+  await ada.reload();
+  await showsAtTop("160.");
 });
 
 test("each dropped file becomes a document with a title of its own, and a notice says so", async () => {

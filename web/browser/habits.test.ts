@@ -53,6 +53,18 @@ test("Backspace behind a note's mark removes the note, and no letter", async (t)
   await comesToRead("mark", "Fees");
   await ada.press("Control+z");
   await comesToRead("mark", "Fees^");
+
+  await t.test("in Suggest mode, Remove and Ctrl-B say why they do nothing", async () => {
+    const { page } = ada;
+    const isTold = () => page.locator(".notice", { hasText: "That cannot be suggested" }).getByText("Close").click();
+    await page.click("button:text-is('Suggest')");
+    await ada.press("Control+b");
+    await isTold();
+    await page.click(".note-mark");
+    await page.click("button:text-is('Remove')");
+    await isTold();
+    await comesToRead("mark", "Fees^");
+  });
 });
 
 test("Ctrl-Shift-V pastes only the words", async (t) => {

@@ -233,3 +233,43 @@ test("Resolve does not close a thread whose last reply the card does not have ye
   await ada.page.locator(".notice", { hasText: "Someone has just replied" }).waitFor({ timeout: 10_000 });
   await threadIs("open", "Wait");
 });
+
+test("the first click on Resolve counts after Ctrl-Enter, and Show resolved then has that thread", async (t) => {
+  const { doc, threadIs } = await commented();
+  const ada = await doc.openFor(t, "Ada");
+  await write(ada, "Yes");
+  await ada.press("Control+Enter");
+  await cards(ada).locator(".remark p:text-is('Yes')").waitFor();
+  await button(ada, "Resolve").click({ delay: 100 });
+  await threadIs("resolved", "Yes");
+  await cardsAre(ada, 0);
+  await ada.choose("Show", "Show resolved");
+  await cards(ada).getByText("Resolved by Ada").waitFor();
+});
+
+test("Next passes over our outdated suggestions, until nothing else is left", async (t) => {
+  const { doc, ada } = await suggested(t, "10", "20", "30");
+  await doc.post("edits", { patches: [{ at: terms.indexOf("10"), delete: 2, insert: "11" }] });
+  await cards(ada).getByText("Outdated").waitFor();
+  const next = async (words: string) => {
+    await ada.click("Next");
+    await ada.reads(".card.active ins", words);
+  };
+  for (const words of ["25", "35", "25"]) await next(words);
+  await doc.acceptAll();
+  await cardsAre(ada, 1);
+  await next("15");
+});
+
+test("Conflicts begins with the one that the cursor ends", async (t) => {
+  const doc = await Doc.of(terms);
+  const { version: base } = await doc.client.read(doc.name);
+  for (const [author, digit] of Object.entries({ Cy: "7", Di: "8" }))
+    for (const figure of ["10", "40"])
+      await doc.post("edits", { base, author, patches: [{ at: terms.indexOf(figure), delete: 2, insert: digit.repeat(2) }] });
+  const ada = await doc.openFor(t, "Ada");
+  await cardsAre(ada, 2);
+  await ada.select((await doc.text()).split(" now")[0]);
+  await ada.click("Conflicts");
+  await ada.reads(".choices .card:first-child mark", "10");
+});

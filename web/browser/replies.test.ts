@@ -75,3 +75,31 @@ test("the page asks about our own file, about an unmarked answer, and about a ch
   await ada.page.getByLabel("Their last answer is the right file").check();
   await Promise.all([ada.page.waitForEvent("download"), button("Record and download").click()]);
 });
+
+test("turns that colleagues send are listed and counted, and a refusal and a notice can be read", async (t) => {
+  const { ada, site, doc, button } = await opening(t, run("Term."), run("Acme pays 100."));
+  const { page } = ada;
+  const negotiation = site.client.negotiation(doc, "Bo");
+  await button("Negotiation").click();
+  await ada.reads(".turns .empty", "Nothing has been sent yet.");
+  const { id } = await negotiation.send({ as: "Lind LLP", against: "import" });
+  await ada.reads(".turns h3", "turn 1");
+
+  await negotiation.receive(id, new Blob([contract(run("Term."), `<w:pPr><w:spacing w:before="480"/></w:pPr>${run("Acme pays 100.")}`)]));
+  await page.waitForSelector(".turns >> text=Their answer");
+  await ada.reads(".of-suggestions :is(.words, .warning)", "A change to make by hand, at “Acme pays 100.”");
+  await page.waitForSelector(".of-suggestions .reason >> text=spacing");
+
+  await button("Send to the other side…").click();
+  await page.getByLabel("Their last answer is the right file").check();
+  const refusal = { status: 403, json: { error: "forbidden", code: "forbidden", message: "not today" } };
+  await page.route("**/turns", (route) => route.fulfill(refusal), { times: 1 });
+  await button("Record and download").click();
+  await page.locator(".notice button").click(); // It can be reached only if it is above the dialog.
+
+  await negotiation.send({ as: "Lind LLP", force: true });
+  const [file] = await Promise.all([page.waitForEvent("download"), button("Record and download").click()]);
+  assert.equal(file.suggestedFilename(), "lease (turn 3).docx");
+  await page.waitForSelector("dialog", { state: "detached" });
+  await page.waitForSelector(".notice >> text=The turn is recorded");
+});

@@ -148,4 +148,35 @@ test("with security on", async (t) => {
     );
     if (process.env.SCREENSHOTS) await page.screenshot({ path: `${process.env.SCREENSHOTS}/walls.png` });
   });
+
+  await t.test("Share shows an administrator what will not work, and a guest no buttons that would be refused", async () => {
+    await create("doubts");
+    await call("GET", "me", undefined, issue("rea", "reader"));
+    for (const [name, role] of Object.entries({ rea: "editor", gwen: "reader", gwne: "reader" }))
+      await call("PUT", `docs/doubts/shares/${name}`, { name, role });
+    const gwen = await enter(issueGuest("gwen"), "/d/doubts");
+    const admin = await enter(root, "/d/doubts");
+    await eventually(async () => assert.match(await (await call("GET", "admin/credentials")).text(), /^(?=.*"gwen")(?=.*"rea")/s));
+    await admin.page.click("button:text-is('Share')");
+    const doubts = ["Nobody who has signed in matches “gwne”: check the spelling.", "Their credential lets them only read."];
+    await admin.reads(".shares .complaint", ...doubts);
+
+    await call("PUT", "docs/doubts/shares/raised", { name: "gwen", role: "editor" });
+    await gwen.page.locator(".notice", { hasText: "You may now edit this document." }).getByText("Begin").click();
+    await gwen.page.waitForSelector(".ProseMirror[contenteditable=true]");
+    await gwen.page.click("button:text-is('Share')");
+    await gwen.page.waitForSelector(".shares >> text=gwen may edit");
+    await gwen.reads(".sharing button", "Done");
+  });
+
+  await t.test("an administrator is asked before she walls herself out, and then still sees the pool's totals", async () => {
+    const { page, troubles } = await enter(issue("wendy", "administrator", "--group=Tax"), "/access");
+    await page.getByLabel("Documents, such as").fill("doubts");
+    await page.getByLabel("Groups").fill("tax");
+    await page.click("button:text-is('Raise')");
+    await page.waitForSelector("text=a wall keeps wendy out");
+    assert.match(troubles.join(), /^dialog: This wall keeps you out too/);
+    await page.goto(`${urls[0]}/spend`);
+    assert.match(await page.locator(".spend > .lede").first().innerText(), /^Today 0 of the pool's [\d,]+ tokens are spent/);
+  });
 });

@@ -75,6 +75,14 @@ test("the spend page shows what each document, agent and model has cost", async 
     await row.waitFor();
     const [name, count, unpriced, cost] = await row.locator("td").allTextContents();
     assert.deepEqual([name, count, unpriced, Number(cost)], ["acme", String(paid.tokens), "0", (paid.tokens * 2) / 1000]);
+    await page.setViewportSize({ width: 320, height: 800 });
+    const linesOfCost = await row.evaluate(({ children }) => {
+      children[0].textContent = "The very long name of a matter, which leaves the figures little room";
+      const range = document.createRange();
+      range.selectNodeContents(children[3]);
+      return range.getClientRects().length;
+    });
+    assert.equal(linesOfCost, 1);
     const [bill] = await Promise.all([page.waitForEvent("download"), page.getByText("Download the bill").click()]);
     assert.match(readFileSync(await bill.path(), "utf8"), new RegExp(`,acme,,${paid.tokens * 2000},0\n`));
     await page.getByLabel("Month").fill("2199-01");

@@ -33,6 +33,11 @@ type cursorRequest struct {
 	Gone    bool   `json:"gone,omitzero"`
 }
 
+type watchCursor struct {
+	cursorRequest
+	Site string `json:"site"`
+}
+
 // showCursor broadcasts four lines: the document, the credential's name, the cursor's ID, and its event's data.
 func (s *server) showCursor(c *call) error {
 	var cursor cursorRequest
@@ -49,10 +54,7 @@ func (s *server) showCursor(c *call) error {
 		return err
 	}
 	cursor.Name = cmp.Or(c.who.signature(), cursor.Name, cursor.ID)
-	data, err := json.Marshal(struct {
-		cursorRequest
-		Site string `json:"site"`
-	}{cursor, s.node.Site()})
+	data, err := json.Marshal(watchCursor{cursor, s.node.Site()})
 	if err != nil {
 		return err
 	}

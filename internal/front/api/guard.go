@@ -216,7 +216,7 @@ func (who caller) author(t editTerms) (docs.Author, error) {
 	return docs.Author{Name: actor.Name, Agent: t.Tokens > 0 || namesCall}, nil
 }
 
-var meParameters = []parameter{{"doc", "string", "a document, for may_edit and suggest_only"}}
+var meParameters = []parameter{{"doc", "string", "a document, for may_edit, may_share and suggest_only"}}
 
 // actor says who does something. Without security, that is whoever the request names.
 func (who caller) actor(named string) (docs.Author, error) {
@@ -240,6 +240,7 @@ type meAnswer struct {
 	Author   string   `json:"author,omitzero" jsonschema:"of the caller's edits"`
 	Groups   []string `json:"groups,omitempty"`
 	MayEdit  *bool    `json:"may_edit,omitzero" jsonschema:"the document in the query"`
+	MayShare *bool    `json:"may_share,omitzero" jsonschema:"the document in the query, and end its shares"`
 
 	SuggestOnly bool `json:"suggest_only,omitzero" jsonschema:"the credential may suggest and comment, and not change the text, of any document or of the one in the query"`
 }
@@ -252,6 +253,7 @@ func (s *server) me(c *call) error {
 	}
 	if doc := c.query().Get("doc"); doc != "" {
 		answer.MayEdit = new(c.who.permit(toEdit, doc) == nil)
+		answer.MayShare = new(c.who.permit(toShare, doc) == nil)
 		answer.SuggestOnly = answer.SuggestOnly || c.who.onlySuggests(doc)
 	}
 	return c.reply(answer)

@@ -117,6 +117,7 @@ func describe(features []feature) object {
 		"tags":     tags,
 		"openapi":  "3.1.0",
 		"info":     object{"title": "Quillmesh", "version": "1", "summary": "One text and one token pool across three sites"},
+		"servers":  []object{{"url": "/", "description": "The node, or the proxy, that served this description. Any node takes any request."}},
 		"paths":    paths,
 		"security": []object{{"credential": []string{}}},
 		"components": object{
@@ -183,6 +184,8 @@ func (s schemas) content(example any) object {
 		return object{string(m): object{"schema": s.of(chargeAnswer{})}} // of each line
 	case m == auditMedia:
 		return object{string(ledgerMedia): object{"schema": s.of(audit.Line{})}}
+	case m == watchMedia:
+		return object{string(m): object{"x-events": s.ofWatchEvents()}}
 	case isMedia:
 		return object{string(m): object{}}
 	}

@@ -9,14 +9,23 @@ import (
 
 	"github.com/google/jsonschema-go/jsonschema"
 
+	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/node/feed"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
 type described struct {
-	Content map[string]struct{ Schema *jsonschema.Schema }
+	Content map[string]describedMedia
+}
+
+type describedMedia struct {
+	Schema *jsonschema.Schema
+	Events map[string]*jsonschema.Schema `json:"x-events"`
 }
 
 type description struct {
+	Servers    []struct{ URL string }
 	Paths      map[string]map[string]describedOperation
 	Components struct {
 		Responses map[string]described
@@ -117,6 +126,31 @@ func TestOpenAPIDescribesWhatEachRouteTakesAndGives(t *testing.T) {
 	a := r.do("POST /v1/docs/contract/replace", `{"id":"b","base":"v1","old":"may","new":""}`)
 	if err := api.check(api.Components.Responses["problem"], a.Header.Get("Content-Type"), a.body); err != nil {
 		t.Errorf("problem %s: %v", a.body, err)
+	}
+}
+
+func TestOpenAPIDescribesItsServerAndAWatchsEvents(t *testing.T) {
+	api := readDescription(t, newRig(t, Options{}).want("GET /openapi.json", "", 200).body)
+	if len(api.Servers) != 1 || api.Servers[0].URL != "/" {
+		t.Errorf("the servers are %v", api.Servers)
+	}
+	typed := feed.Edit{ID: "a:1", Author: text.Author{Name: "a", Agent: true}}
+	typed.Patches, typed.Overlap = []text.Patch{{At: 1, Delete: 1, Insert: "x"}}, true
+	decided := feed.Edit{ID: review.VerdictID(review.Rejected, "a:2")}
+	decided.PinKinds = review.Kinds
+	events := api.Paths["/v1/docs/{doc}/watch"]["get"].Responses["200"].Content["text/event-stream"].Events
+	for name, event := range map[string]string{
+		"reset":  string(feed.ResetEvent("v", "Words")),
+		"change": string(feed.ChangeEvent("v", []feed.Edit{typed, decided, {}})),
+		"status": `data: {"version":"v","from":3,"stale":false,"staleness_ms":1}`,
+		"cursor": `data: {"id":"a","name":"A","site":"east","version":"v","anchor":0,"head":1}`,
+	} {
+		_, data, _ := strings.Cut(event, "data: ")
+		if events[name] == nil {
+			t.Errorf("%s is not described", name)
+		} else if err := api.check(described{map[string]describedMedia{"event": {Schema: events[name]}}}, "event", data); err != nil {
+			t.Errorf("%s %s: %v", name, data, err)
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"fmt"
 	"net/netip"
 	"net/url"
@@ -78,6 +79,9 @@ func errMaySearch(dialect, model string) error {
 // ParseProviders reads flags of the form NAME=URL, NAME=FILE for their keys, and NAME=MODEL.
 // A provider with no key file takes its key from the environment.
 func ParseProviders(urls, keyFiles, models []string) (Providers, error) {
+	if err := cmp.Or(checkOneEach("--provider", urls), checkOneEach("--provider-key", keyFiles)); err != nil {
+		return nil, err
+	}
 	keys := map[string]string{}
 	for _, flag := range keyFiles {
 		dialect, file, err := splitFlag(flag)
@@ -117,6 +121,22 @@ func ParseProviders(urls, keyFiles, models []string) (Providers, error) {
 		providers[dialect.Name] = provider
 	}
 	return providers, nil
+}
+
+// checkOneEach refuses two values for one provider, since calls or a key would go where the operator may not expect.
+func checkOneEach(name string, flags []string) error {
+	values := map[*Dialect]string{}
+	for _, flag := range flags {
+		dialect, value, err := splitFlag(flag)
+		if err != nil {
+			return err
+		}
+		if earlier, given := values[dialect]; given && earlier != value {
+			return fmt.Errorf("%s %s= is given twice, and a node can use only one: take the other away", name, dialect.Name)
+		}
+		values[dialect] = value
+	}
+	return nil
 }
 
 func splitFlag(flag string) (*Dialect, string, error) {

@@ -10,26 +10,29 @@ import (
 )
 
 type moveInput struct {
-	Doc         string      `json:"doc"`
-	Base        string      `json:"base" jsonschema:"the version that from, to and at came from"`
-	From        int         `json:"from"`
-	To          int         `json:"to" jsonschema:"for a whole clause, just behind its line end"`
-	At          int         `json:"at" jsonschema:"where it goes, outside that range; for a whole clause, the start of a line"`
-	Tokens      int64       `json:"tokens" jsonschema:"what the work truly cost"`
-	Reservation string      `json:"reservation,omitempty" jsonschema:"the hold that this settles"`
-	Mode        client.Mode `json:"mode,omitempty" jsonschema:"if_unchanged if absent; suggest leaves the text as it is, for a person to decide"`
-	Reason      string      `json:"reason,omitempty" jsonschema:"why, in a sentence, for whoever reviews it"`
+	Doc  string `json:"doc"`
+	Base string `json:"base" jsonschema:"the version that from, to and at came from"`
+	From int    `json:"from"`
+	To   int    `json:"to" jsonschema:"for a whole clause, just behind its line end"`
+	At   int    `json:"at" jsonschema:"where it goes, outside that range; for a whole clause, the start of a line"`
+	payment
+	Mode   client.Mode `json:"mode,omitempty" jsonschema:"if_unchanged if absent; suggest leaves the text as it is, for a person to decide"`
+	Reason string      `json:"reason,omitempty" jsonschema:"why, in a sentence, for whoever reviews it"`
 }
 
 func move(ctx context.Context, c *client.Client, in moveInput) (client.Ack, error) {
 	mode := cmp.Or(in.Mode, client.IfUnchanged)
+	cost, err := in.cost()
+	if err != nil {
+		return client.Ack{}, err
+	}
 	id, author, err := identify(ctx, c, fmt.Sprintf("move %q %d %d %d %s", in.Base, in.From, in.To, in.At, mode))
 	if err != nil {
 		return client.Ack{}, err
 	}
 	ack, err := c.Move(ctx, in.Doc, client.Movement{
 		ID: id, Author: author, Mode: mode, Reason: in.Reason,
-		Base: in.Base, From: in.From, To: in.To, At: in.At, Tokens: in.Tokens, Reservation: in.Reservation,
+		Base: in.Base, From: in.From, To: in.To, At: in.At, Tokens: cost, Reservation: in.Reservation,
 	})
 	if errors.Is(err, client.ErrMovement) {
 		err = badInput(err.Error())
@@ -38,14 +41,13 @@ func move(ctx context.Context, c *client.Client, in moveInput) (client.Ack, erro
 }
 
 type additionInput struct {
-	Doc         string                `json:"doc"`
-	Base        string                `json:"base" jsonschema:"the version that the offsets came from"`
-	At          int                   `json:"at" jsonschema:"the start of the line that is to follow them"`
-	Paragraphs  []client.NewParagraph `json:"paragraphs"`
-	Tokens      int64                 `json:"tokens" jsonschema:"what the work truly cost"`
-	Reservation string                `json:"reservation,omitempty" jsonschema:"the hold that this settles"`
-	Mode        client.Mode           `json:"mode,omitempty" jsonschema:"if_unchanged if absent; suggest leaves the text as it is, for a person to decide"`
-	Reason      string                `json:"reason,omitempty" jsonschema:"why, in a sentence, for whoever reviews it"`
+	Doc        string                `json:"doc"`
+	Base       string                `json:"base" jsonschema:"the version that the offsets came from"`
+	At         int                   `json:"at" jsonschema:"the start of the line that is to follow them"`
+	Paragraphs []client.NewParagraph `json:"paragraphs"`
+	payment
+	Mode   client.Mode `json:"mode,omitempty" jsonschema:"if_unchanged if absent; suggest leaves the text as it is, for a person to decide"`
+	Reason string      `json:"reason,omitempty" jsonschema:"why, in a sentence, for whoever reviews it"`
 }
 
 // mostAdded bounds the reads that one call makes.
@@ -56,13 +58,17 @@ func addParagraphs(ctx context.Context, c *client.Client, in additionInput) (cli
 		return client.Ack{}, badInput(fmt.Sprintf("give a base, and at most %d paragraphs", mostAdded))
 	}
 	mode := cmp.Or(in.Mode, client.IfUnchanged)
+	cost, err := in.cost()
+	if err != nil {
+		return client.Ack{}, err
+	}
 	id, author, err := identify(ctx, c, fmt.Sprintf("add %q %d %#v %s", in.Base, in.At, in.Paragraphs, mode))
 	if err != nil {
 		return client.Ack{}, err
 	}
 	ack, err := c.AddParagraphs(ctx, in.Doc, client.Addition{
 		ID: id, Author: author, Mode: mode, Reason: in.Reason,
-		Base: in.Base, At: in.At, Paragraphs: in.Paragraphs, Tokens: in.Tokens, Reservation: in.Reservation,
+		Base: in.Base, At: in.At, Paragraphs: in.Paragraphs, Tokens: cost, Reservation: in.Reservation,
 	})
 	if errors.Is(err, client.ErrAddition) {
 		err = badInput(err.Error())

@@ -179,11 +179,10 @@ func release(ctx context.Context, c *client.Client, in releaseInput) (struct{}, 
 
 type replaceInput struct {
 	place
-	Base        string `json:"base" jsonschema:"the version of the search or read that old came from"`
-	Old         string `json:"old" jsonschema:"the exact words to replace; they must occur once in the range"`
-	New         string `json:"new"`
-	Tokens      int64  `json:"tokens" jsonschema:"what the work truly cost"`
-	Reservation string `json:"reservation,omitempty" jsonschema:"the hold that this settles"`
+	Base string `json:"base" jsonschema:"the version of the search or read that old came from"`
+	Old  string `json:"old" jsonschema:"the exact words to replace; they must occur once in the range"`
+	New  string `json:"new"`
+	payment
 }
 
 func replace(ctx context.Context, c *client.Client, in replaceInput) (client.Ack, error) {
@@ -201,13 +200,17 @@ func rewrite(ctx context.Context, c *client.Client, in rewriteInput) (client.Ack
 }
 
 func (in replaceInput) send(ctx context.Context, c *client.Client, mode client.Mode, reason string) (client.Ack, error) {
+	cost, err := in.cost()
+	if err != nil {
+		return client.Ack{}, err
+	}
 	id, author, err := identify(ctx, c, fmt.Sprintf("%q %d %d %q %q %s", in.Base, in.From, in.To, in.Old, in.New, mode))
 	if err != nil {
 		return client.Ack{}, err
 	}
 	return c.Replace(ctx, in.Doc, client.Replacement{
 		ID: id, Author: author, Mode: mode, Reason: reason,
-		Base: in.Base, Old: in.Old, New: in.New, From: in.From, To: in.To, Tokens: in.Tokens, Reservation: in.Reservation,
+		Base: in.Base, Old: in.Old, New: in.New, From: in.From, To: in.To, Tokens: cost, Reservation: in.Reservation,
 	})
 }
 

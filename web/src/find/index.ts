@@ -1,6 +1,7 @@
 import type { Embedded } from "../api/layout";
 import { isCatchUp, type Suggestion } from "../client";
 import type { EditorContext } from "../editor/context";
+import type { Heading } from "../editor/headings";
 import type { StructureTools } from "../structure";
 import { longestNote, toNoteWords } from "../structure/objects";
 import { movePosition, type Range } from "../sync/positions";
@@ -8,7 +9,7 @@ import { h, onShortcut, setText } from "../ui/dom";
 import { authorName, number } from "../ui/words";
 import type { Span } from "../view/decorations";
 import type { TextView } from "../view/text-view";
-import { patternOf, replacing, type Search } from "./matching";
+import { isNumberOf, patternOf, replacing, type Search } from "./matching";
 
 const mostMarked = 500;
 const afterTypingMs = 300;
@@ -29,6 +30,8 @@ export class Find {
   private matchCase = h("input", { type: "checkbox", onchange: () => this.go(0) });
   private wholeWords = h("input", { type: "checkbox", onchange: () => this.go(0) });
   private count = h("span", { class: "count", role: "status" });
+  /** A clause's number is often no part of the text, so it is no match, and cannot be replaced. */
+  private toClause = h("button", { hidden: true, "data-repeats": true, onclick: () => this.goToClause() });
   private noteWords = h("p", { class: "footnote", hidden: true });
   /** The notes as they were when they were last read, or why they are not known. */
   private notes: Embedded[] | string = [];
@@ -45,7 +48,7 @@ export class Find {
 
   constructor(
     private editor: EditorContext,
-    private structure: Pick<StructureTools, "notes" | "rewordNotes">,
+    private structure: Pick<StructureTools, "headings" | "notes" | "rewordNotes">,
   ) {
     const view = (this.view = editor.view);
     editor.onEdits((edits) => (this.areNotesOld ||= edits.some((edit) => edit.structure || isCatchUp(edit))));
@@ -55,7 +58,7 @@ export class Find {
     const steps = [step("Previous", -1), step("Next", 1)];
     const replacing = [this.replacement, button("Replace", () => this.replaceOne()), button("Replace all", () => this.replaceAll())];
     this.dom.append(
-      h("div", { class: "row" }, this.query, ...steps, ...options, this.count),
+      h("div", { class: "row" }, this.query, ...steps, ...options, this.count, this.toClause),
       this.noteWords,
       h(
         "div",
@@ -68,6 +71,7 @@ export class Find {
     view.follow((changes) => {
       for (const note of [...this.knownNotes, ...this.suggested]) note.at = movePosition(note.at, changes, -1);
     });
+    editor.every(490, () => this.dom.hidden || this.offerClause()); // The numbers may come later than the words.
     onShortcut("f", () => this.open());
     view.addKeys({
       "Mod-g": () => this.go(1),
@@ -99,10 +103,32 @@ export class Find {
   private press(event: KeyboardEvent): void {
     if (event.isComposing) return;
     if (event.key === "Escape") this.close();
-    else if (event.key === "Enter" && event.target === this.query) this.go(event.shiftKey ? -1 : 1);
+    else if (event.key === "Enter" && event.target === this.query) this.enter(event.shiftKey ? -1 : 1);
     else if (event.key === "Enter" && event.target === this.replacement) void (event.repeat || this.replaceOne());
     else return;
     event.preventDefault();
+  }
+
+  private enter(step: -1 | 1): void {
+    if (this.clauses().length > 0 && this.hits().length === 0) this.goToClause();
+    else this.go(step);
+  }
+
+  /** Those whose number is what is sought. A schedule may use a number again. */
+  private clauses(): Heading[] {
+    return this.structure.headings().filter(({ label }) => isNumberOf(this.query.value, label));
+  }
+
+  private offerClause(): void {
+    const [clause] = this.clauses();
+    if (this.toClause.hidden !== !clause) this.toClause.hidden = !clause;
+    if (clause) setText(this.toClause, `Go to ${clause.label}`);
+  }
+
+  private goToClause(): void {
+    const clauses = this.clauses();
+    const clause = clauses.find(({ from }) => from > this.view.selection.from) ?? clauses[0];
+    if (clause) this.view.select(clause.from, clause.from, "start");
   }
 
   private async fetchNotes(): Promise<void> {
@@ -202,6 +228,7 @@ export class Find {
     ];
     setText(this.count, this.query.value === "" ? "" : remarks.filter(Boolean).join("; "));
     this.showNote(hits[current]);
+    this.offerClause();
   }
 
   private showNote({ note, within }: Partial<Hit> = {}): void {

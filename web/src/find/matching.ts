@@ -43,3 +43,12 @@ function inCaseOf({ words }: Search, match: string, replacement: string): string
   if (/\p{Ll}/u.test(words) && /\p{Lu}.*\p{Lu}/u.test(match) && !/\p{Ll}/u.test(match)) return replacement.toUpperCase();
   return /^\p{Ll}/u.test(words) && /^\p{Lu}/u.test(match) ? replacement.replace(/^./u, (first) => first.toUpperCase()) : replacement;
 }
+
+const bareNumber = (label: string) =>
+  label
+    .trim()
+    .toLowerCase()
+    .replace(/^\p{L}+\s+|\.$/gu, "");
+
+/** Whether some words are a clause's number. A word such as "Section" before either, and a last full stop, do not count. */
+export const isNumberOf = (words: string, label: string) => label !== "" && bareNumber(words) === bareNumber(label);

@@ -1,4 +1,4 @@
-import { isFinal, type Negotiation, type Received, type Turn, type Turns } from "../client";
+import { isCatchUp, isFinal, type Negotiation, type Received, type Turn, type Turns } from "../client";
 import { pause } from "../client/client";
 import type { EditorContext } from "../editor/context";
 import type { ReviewTools } from "../review";
@@ -31,6 +31,9 @@ function describe({ suggestions, untracked, comments }: Received): string {
 export class NegotiationTools {
   private list = h("div");
   private dom = h("aside", { class: "panel turns", "aria-label": "Negotiation" }, h("h2", {}, "Negotiation"));
+  /** Counts the times that the turns were asked for, so that a late answer does not replace a newer one. */
+  private asked = 0;
+  private drawn?: string;
 
   constructor(
     private editor: EditorContext,
@@ -47,6 +50,9 @@ export class NegotiationTools {
     }
     this.dom.append(this.list);
     editor.addPanel("Negotiation", this.dom, () => void this.refresh());
+    editor.onEdits((edits) => {
+      if (!this.dom.hidden && edits.some((edit) => edit.act === "negotiated" || isCatchUp(edit))) void this.refresh();
+    });
   }
 
   private get mayDecide(): boolean {
@@ -59,7 +65,11 @@ export class NegotiationTools {
   }
 
   private async refresh(): Promise<void> {
+    const asked = ++this.asked;
     const turns = (await this.negotiation.turns(patience()).catch(() => undefined))?.turns;
+    const content = JSON.stringify(turns ?? null);
+    if (asked !== this.asked || content === this.drawn) return;
+    this.drawn = content;
     const none = h("p", { class: "empty" }, turns ? "Nothing has been sent yet." : "The turns cannot be listed without a connection.");
     this.list.replaceChildren(...(turns?.length ? turns.map((turn) => this.draw(turn, nameOf(turns, turn.id))).reverse() : [none]));
   }
@@ -92,10 +102,14 @@ export class NegotiationTools {
     showSending(negotiation, known, async (terms) => {
       const { id } = await negotiation.send(terms);
       void this.refresh();
-      await this.download(id, `turn ${known.turns.length + 1}`).then(
-        () => tell("The turn is recorded. Send them the file that was downloaded, and drop their answer on this page."),
-        () => tell("The turn is recorded, but the download failed. Press Download again, under Negotiation."),
-      );
+      // A colleague may have sent one since the dialog opened.
+      const named = negotiation.turns(patience()).then(({ turns }) => nameOf(turns, id));
+      await named
+        .then((name) => this.download(id, name))
+        .then(
+          () => tell("The turn is recorded. Send them the file that was downloaded, and drop their answer on this page."),
+          () => tell("The turn is recorded, but the download failed. Press Download again, under Negotiation."),
+        );
     });
   }
 

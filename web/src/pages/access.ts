@@ -5,7 +5,7 @@ import { type Child, h } from "../ui/dom";
 import { showPage } from "../ui/frame";
 import type { Visit } from "../ui/visit";
 import { staleNote } from "./stale";
-import { strangersIn, unmatched } from "./wall-gaps";
+import { keepsOut, strangersIn, unmatched } from "./wall-gaps";
 
 interface Credential {
   id: string;
@@ -93,7 +93,10 @@ function wallCommand({ id, docs, names = [], groups = [], reason }: Wall): strin
   ].join(" ");
 }
 
-function walls(client: Client): HTMLElement {
+const ownWallQuestion =
+  "This wall keeps you out too. You will not be able to lift it, or to use this page, until another administrator has lifted it. Raise it?";
+
+function walls({ client, me }: Visit): HTMLElement {
   const { dom, body, stale, attempt, showSpread } = section("Ethical walls", ["Documents", "Kept out", "Reason", "Raised by", ""]);
   const [docs, names, groups, reason] = [
     field("Documents, such as acme-*", { required: true }),
@@ -123,6 +126,7 @@ function walls(client: Client): HTMLElement {
 
   const onsubmit = attempt(async () => {
     const wall = { id: crypto.randomUUID(), docs: items(docs), names: items(names), groups: groups.values(), reason: reason.value };
+    if (keepsOut(wall, me) && !confirm(ownWallQuestion)) return;
     showSpread(await client.raiseWall(wall), wallCommand(wall));
     form.reset();
     groups.reset();
@@ -191,6 +195,7 @@ function audit(client: Client): HTMLElement {
   return dom;
 }
 
-export function showAccess({ client }: Visit): void {
-  showPage("Access · Quillmesh", h("h1", {}, "Access"), walls(client), credentials(client), audit(client));
+export function showAccess(visit: Visit): void {
+  const { client } = visit;
+  showPage("Access · Quillmesh", h("h1", {}, "Access"), walls(visit), credentials(client), audit(client));
 }

@@ -13,6 +13,8 @@ const periodMs = 1000;
 const lagSamples = 120;
 const poolSamples = 600;
 const topAgents = 8;
+/** A node that has just started knows no bound, and gives the time since 1970. On that scale no real lag could be seen. */
+const unknownLagMs = 1e12;
 
 /** The sites, their lag and the pool, asked of every site once a second. */
 export function showCluster({ client }: Visit): void {
@@ -73,7 +75,10 @@ function askPool(client: Client, views: Views): Promise<Usage | Error> {
 
 function drawLag(history: [number, Views][]): HTMLElement {
   const sites = [...history.at(-1)![1].keys()];
-  const lagOf = (views: Views, site: string) => linkFrom(views, site, site)?.lag_ms;
+  const lagOf = (views: Views, site: string) => {
+    const lag = linkFrom(views, site, site)?.lag_ms;
+    return lag !== undefined && lag < unknownLagMs ? lag : undefined;
+  };
   const series = sites.map((site, i) => ({
     name: siteName(site),
     colour: siteColour(i),

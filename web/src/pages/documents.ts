@@ -1,7 +1,7 @@
 import { isFinal, type Listed } from "../client";
 import { draftedDocuments } from "../editor/drafts";
 import { h } from "../ui/dom";
-import { goTo, showPage } from "../ui/frame";
+import { goTo, hasComeBack, showPage } from "../ui/frame";
 import { askForStart } from "../ui/matter-choice";
 import { displayName, mayEdit, type Visit } from "../ui/visit";
 import { chooseWordFile } from "../ui/word-files";
@@ -117,15 +117,26 @@ export async function showDocuments(visit: Visit): Promise<void> {
     }
   }
 
-  let timer: ReturnType<typeof setTimeout> | undefined;
-  search.oninput = () => {
+  function showSearch(): void {
     needsMe.dom.hidden = search.value !== "";
     heading.textContent = search.value ? "In titles" : "All documents";
     inText.find(search.value);
+  }
+
+  // They are kept for Back. The address would not do, since a browser's history outlasts signing out.
+  const choicesKey = `list of ${me.name}`;
+  const keepChoices = () => sessionStorage.setItem(choicesKey, JSON.stringify([search.value, order.selectedIndex]));
+  let timer: ReturnType<typeof setTimeout> | undefined;
+  search.oninput = () => {
+    keepChoices();
+    showSearch();
     clearTimeout(timer);
     timer = setTimeout(() => reload(), afterKeyMs);
   };
-  order.onchange = () => reload();
+  order.onchange = () => (keepChoices(), reload());
+  if (hasComeBack()) [search.value, order.selectedIndex] = JSON.parse(sessionStorage.getItem(choicesKey) ?? '["", 0]');
+  keepChoices();
+  if (search.value) showSearch();
   const account =
     me.secure &&
     h(

@@ -11,6 +11,7 @@ import { OtherTabs } from "../editor/other-tabs";
 import { Outline } from "../editor/outline";
 import { Overlaps } from "../editor/overlaps";
 import { face, Presence } from "../editor/presence";
+import { keepReadingPlace } from "../editor/reading-place";
 import { SetAsidePanel } from "../editor/set-aside";
 import { Title } from "../editor/title";
 import { plainParagraph } from "../editor/typography";
@@ -34,6 +35,7 @@ import { chooseName, signIn, whoAmI } from "./connect";
 import { drawCurtain } from "./curtain";
 import { noteCursorMove } from "./presses";
 import { matterButton } from "./matters";
+import { offerNewRights } from "./raised";
 import { shareButton } from "./sharing";
 
 /** A little longer than a held key takes to start repeating. */
@@ -120,6 +122,7 @@ class EditorPage implements Host {
       if (cursor !== view.selection.head) noteCursorMove();
       cursor = view.selection.head;
     });
+    keepReadingPlace(view, doc);
     this.resumeDraft();
     followLinks(editor, (id) => this.review.goToComment(id));
     this.indicator.refresh();
@@ -135,6 +138,7 @@ class EditorPage implements Host {
     // Another tab may have taken the draft, and the person may have signed out.
     addEventListener("pageshow", (event) => event.persisted && (drawCurtain("Quillmesh"), location.reload()));
     addEventListener("beforeunload", (event) => this.hasUnstored && event.preventDefault());
+    offerNewRights(editor, this.visit);
     this.otherTabs.start();
     session.run().catch((error) => this.fail(error));
   }

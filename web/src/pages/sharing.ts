@@ -1,8 +1,16 @@
 import type { Share } from "../client";
 import { h } from "../ui/dom";
-import type { Visit } from "../ui/visit";
+import { mayChangeText, type Visit } from "../ui/visit";
 import { roleChoice, verbs } from "./roles";
 import { staleNote } from "./stale";
+import { strangersIn } from "./wall-gaps";
+
+/** A credential with which somebody has signed in. */
+interface Known {
+  name: string;
+  role: string;
+  groups?: string[];
+}
 
 /** Opens the list of a document's shares. */
 export function shareButton(visit: Visit, doc: string): HTMLElement {
@@ -12,6 +20,15 @@ export function shareButton(visit: Visit, doc: string): HTMLElement {
 const holderOf = ({ name, group }: Share) => JSON.stringify([name, group]);
 
 const byHolder = (all: Share[]) => [...new Set(all.map(holderOf))].map((holder) => all.filter((share) => holderOf(share) === holder));
+
+/** Says so if someone's shares may give less than they seem to. */
+function doubtAbout(theirs: Share[], everyone: Known[]): HTMLElement | string {
+  const [{ name, group }] = theirs;
+  const roles = everyone.filter((known) => known.name === name).map(({ role }) => role);
+  if (roles.length > 0 && roles.every((role) => role === "reader") && theirs.some(({ role }) => role !== "reader"))
+    return h("p", { class: "complaint" }, "Their credential lets them only read.");
+  return strangersIn(name ? { names: [name] } : { groups: [group!] }, everyone);
+}
 
 function showShares({ client, me }: Visit, doc: string): void {
   const list = h("ul", { class: "shares" });
@@ -25,12 +42,17 @@ function showShares({ client, me }: Visit, doc: string): void {
     h("option", { value: "group" }, "Group"),
   );
   const role = roleChoice();
+  const mayShare = me.may_share ?? mayChangeText(me); // A node of an earlier release does not say.
+  // Only an administrator may know who has signed in.
+  const known =
+    me.role === "administrator" ? client.listAll<Known>("/v1/admin/credentials", "credentials").catch(() => undefined) : undefined;
 
-  function row(theirs: Share[]): HTMLElement {
+  function row(theirs: Share[], everyone?: Known[]): HTMLElement {
     const [{ name, group }] = theirs;
     const may = verbs[Object.keys(verbs).findLast((held) => theirs.some(({ role }) => role === held)) ?? "reader"];
     const end = h("button", { class: "link", type: "button", onclick: () => change(endAll(theirs[0])) }, "Remove");
-    return h("li", {}, h("span", {}, `${name ? `Whoever signs in as ${name}` : `The group ${group}`} may ${may}`), end);
+    const right = h("span", {}, `${name ? `Whoever signs in as ${name}` : `The group ${group}`} may ${may}`);
+    return h("li", {}, h("div", {}, right, everyone && doubtAbout(theirs, everyone)), mayShare && end);
   }
 
   /** A row stands for all of someone's shares, with any that a colleague has made since it was drawn. */
@@ -44,7 +66,9 @@ function showShares({ client, me }: Visit, doc: string): void {
     const complain = (error: Error) => void (complaint.textContent = error.message);
     complaint.textContent = "";
     await request?.catch(complain);
-    await client.shares(doc, stale.renew()).then((all) => list.replaceChildren(...byHolder(all).map(row)), complain);
+    const everyone = await known;
+    const draw = (all: Share[]) => list.replaceChildren(...byHolder(all).map((theirs) => row(theirs, everyone)));
+    await client.shares(doc, stale.renew()).then(draw, complain);
   }
 
   /** The highest of someone's roles counts, so a new share ends those that give them another. */
@@ -69,11 +93,11 @@ function showShares({ client, me }: Visit, doc: string): void {
     h(
       "p",
       {},
-      "These people have it besides those whose own role covers it. An ethical wall, or a restricted matter, keeps people out all the same.",
+      "These people have it besides those whose own role covers it, as far as their credentials allow. An ethical wall, or a restricted matter, keeps people out all the same.",
     ),
     stale.dom,
     list,
-    ...(me.may_edit && !me.suggest_only ? [whom, h("div", { class: "row" }, kind, role, h("button", { class: "primary" }, "Add"))] : []),
+    ...(mayShare ? [whom, h("div", { class: "row" }, kind, role, h("button", { class: "primary" }, "Add"))] : []),
     complaint,
     h("button", { type: "button", onclick: () => dialog.close() }, "Done"),
   );

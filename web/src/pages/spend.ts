@@ -47,7 +47,9 @@ export async function showSpend(visit: Visit): Promise<void> {
     () => false,
   );
   const doc = choices.get("doc") || (seesAll ? "" : names[0]);
-  if (doc === undefined) return void showPage("Spend · Quillmesh", h("p", { class: "lede" }, `${me.name} has no documents.`));
+  // Everyone may see the pool's totals, though not what they were spent on.
+  const pool = seesAll && doc ? "" : describePool(await client.call("/v1/pool"));
+  if (doc === undefined) return void showPage("Spend · Quillmesh", h("p", { class: "lede" }, `${pool} ${me.name} has no documents.`));
   const offered = (Object.keys(groupings) as Grouping[]).filter((grouping) => !doc || grouping !== "doc");
   const by = offered.find((grouping) => grouping === choices.get("by")) ?? offered[0];
   const days = choices.get("days") ?? "14";
@@ -61,7 +63,7 @@ export async function showSpend(visit: Visit): Promise<void> {
     Object.assign(spend, { rows: spend.rows.concat(page.rows), days: page.days, stale: spend.stale || page.stale });
     after = page.next;
   } while (after);
-  const summary = doc ? describeBudget(await client.call<Budget>(`${base}/budget`)) : describePool(await client.call(base));
+  const summary = doc ? `${pool} ${describeBudget(await client.call<Budget>(`${base}/budget`))}`.trim() : pool;
 
   async function download(): Promise<void> {
     try {

@@ -6,8 +6,14 @@ import { h } from "../ui/dom";
 /** A name or a group as a wall compares it. */
 const spelling = (name: string): string => name.toLowerCase().trim().replace(/\s+/g, " ").normalize();
 
+/** Whether a wall names someone, or a group of theirs. */
+export function keepsOut({ names = [], groups = [] }: Wall, who: { name: string; groups?: string[] }): boolean {
+  const share = (some: string[], others: string[]) => some.some((name) => others.map(spelling).includes(spelling(name)));
+  return share(names, [who.name]) || share(groups, who.groups ?? []);
+}
+
 /** Says which of a wall's names and groups no credential has had. */
-export function strangersIn(wall: Wall, known: { name: string; groups?: string[] }[]): HTMLElement | string {
+export function strangersIn(wall: Pick<Wall, "names" | "groups">, known: { name: string; groups?: string[] }[]): HTMLElement | string {
   const lacking = (named: string[] = [], all: string[]) => {
     const spellings = new Set(all.map(spelling));
     return named.filter((name) => !spellings.has(spelling(name))).map((name) => `“${name}”`);

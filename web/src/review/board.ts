@@ -10,6 +10,9 @@ export const start = { from: -1, key: "" };
 
 const isUntracked = (mark: Mark) => mark.kind === "suggestions" && !!mark.item.untracked;
 
+/** Nobody can accept it, and nobody is waiting for an answer to it, as the other side is for theirs. */
+const isMoot = (mark: Mark) => mark.kind === "suggestions" && mark.item.state === "outdated" && !mark.item.theirs;
+
 /** A rival that a settler had not seen opens the conflict again, under its key. */
 const decidedAs = (mark: Mark) => mark.key + (mark.kind === "conflicts" ? contentOf(mark) : "");
 
@@ -86,7 +89,10 @@ export class Board {
     this.changed();
   }
 
-  /** Goes to the next mark after the active one or the cursor, or to the one before, round the document's ends. Untracked changes come before all others. */
+  /**
+   * Goes to the next mark after the active one or the cursor, or to the one before, round the document's ends.
+   * Untracked changes come before all others, and our own outdated suggestions only once nothing else is left.
+   */
   async step(direction: 1 | -1, kinds = allKinds, from: Pick<Mark, "from" | "key"> = this.place()): Promise<Mark | undefined> {
     const lists = this.lists.filter((list) => kinds.includes(list.kind));
     const edge = direction > 0 ? start : { from: Infinity, key: "" };
@@ -95,13 +101,15 @@ export class Board {
       (this.hasUntracked() || (this.activeMark && inUntracked)) && kinds === allKinds
         ? [[this.activeMark ? from : edge, inUntracked], [edge, !inUntracked], [edge]]
         : [[from], [edge]];
-    for (const [place, untracked] of stages) {
-      const wanted = (mark: Mark) => this.shows(mark) && (untracked === undefined || untracked === isUntracked(mark));
-      const found = await Promise.all(lists.map((list) => list.seek(place, direction, wanted)));
-      const marks = found.filter((mark) => mark !== undefined).sort(byPlace);
-      const mark = marks.at(direction > 0 ? 0 : -1);
-      if (!mark) continue;
-      return this.goTo(mark);
+    for (const moot of kinds.includes("suggestions") ? [false, true] : [false]) {
+      for (const [place, untracked] of stages) {
+        const wanted = (mark: Mark) =>
+          this.shows(mark) && moot === isMoot(mark) && (untracked === undefined || untracked === isUntracked(mark));
+        const found = await Promise.all(lists.map((list) => list.seek(place, direction, wanted)));
+        const marks = found.filter((mark) => mark !== undefined).sort(byPlace);
+        const mark = marks.at(direction > 0 ? 0 : -1);
+        if (mark) return this.goTo(mark);
+      }
     }
     return undefined;
   }

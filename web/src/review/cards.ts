@@ -32,6 +32,10 @@ const refusals: Record<string, string> = {
   already_decided: "Someone else has just decided this suggestion the other way.",
 };
 
+/** It stands for a difference in their file that no suggestion can take over. Its reason says what that is. */
+const isNotice = ({ theirs, state, reason, patches, formats }: Suggestion) =>
+  !!theirs && state === "outdated" && reason !== "" && !formats?.length && patches.every((patch) => patch.old + patch.new === "");
+
 /** Draws the margin's cards. */
 export class Cards {
   constructor(
@@ -76,7 +80,7 @@ export class Cards {
       h("p", { class: "words", style: `--hue: ${hueOf(item)}` }, ...this.words(mark)),
       ...effectsOf(item).map((effect) => h("p", { class: "effect" }, effect)),
       item.reason !== "" && h("p", { class: "reason" }, item.reason),
-      !pending && h("p", { class: "warning" }, "Outdated: these words have changed since."),
+      !pending && !isNotice(item) && h("p", { class: "warning" }, "Outdated: these words have changed since."),
       (actions.mayDecide || actions.isOwn(mark)) && h("div", { class: "row" }, ...buttons),
       actions.mayDecide && h("div", { class: "row why-not" }, action("Say why not…", "Saving…", rejectAndSayWhy)),
     );
@@ -86,6 +90,7 @@ export class Cards {
     const { patches, on, in: part } = mark.item;
     const changed = patches.map((patch) => patch.old + patch.new).join("");
     if (on) return replacement(on.old, "");
+    if (isNotice(mark.item)) return [h("i", {}, "A change to make by hand"), this.placeOf(mark)];
     const formatted = joinRanges(mark.item.state === "pending" ? mark.formatted : []).filter(({ from, to }) => from < to);
     const quoted = formatted.slice(0, mostPatches).map(({ from, to }) => this.text.slice(from, to));
     if (changed === "" && quoted.length > 0) return [h("i", {}, "A change of formatting"), `: ${clip(quoted.join(" … "), 400)}`];
@@ -97,6 +102,12 @@ export class Cards {
       return [lastWords(before.slice(-contextUnits)), ...replacement(patches[0].old, patches[0].new), firstWords(after)];
     }
     return [...this.inContext(mark), patches.length > mostPatches && ` and ${plural(patches.length - mostPatches, "more change")}`];
+  }
+
+  /** A notice that has no place in our text stands at its start. */
+  private placeOf({ from }: SuggestionMark): Child {
+    const words = from > 0 ? this.text.lineAt(Math.min(from, this.text.length)).text.trim() : "";
+    return words !== "" && `, at “${clip(words, 60)}”`;
   }
 
   /** A suggestion's changes, with the words between them and a few on either side. An outdated one's place is not known well enough. */

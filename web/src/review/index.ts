@@ -258,8 +258,14 @@ export class ReviewTools {
     }
   }
 
+  /** Where the conflict begins that the cursor is in or ends, or else where the cursor is. */
+  private startOfConflictAtCursor(): number {
+    const { head } = this.editor.view.selection;
+    return this.conflicts.findLast(({ from, to }) => from <= head && head <= to)?.from ?? head;
+  }
+
   /** It lists the conflict afresh, since a card stays as it is while the words are retyped. */
-  private async stepToConflict(from = this.editor.view.selection.head): Promise<void> {
+  private async stepToConflict(from = this.startOfConflictAtCursor()): Promise<void> {
     try {
       const mark = await this.board.step(1, ["conflicts"], { from: from - 1, key: "~" });
       if (mark) this.compare(mark as ConflictMark);

@@ -41,6 +41,12 @@ export class Formatter {
     return this.editor.view.editable && !this.editor.view.intercept;
   }
 
+  /** Reports whether it is off, and if so tells the person why nothing is done. */
+  refuses(): boolean {
+    if (!this.enabled) tell("That cannot be suggested. Leave Suggest first.");
+    return !this.enabled;
+  }
+
   /** The paragraph at the selection's start, with what its style adds. */
   get paragraph() {
     const { excerpt, looks } = this.structured;
@@ -67,10 +73,10 @@ export class Formatter {
   toggle(emphasis: Emphasis): void {
     const { view } = this.editor;
     view.readSelection();
-    if (view.refuses()) return;
+    if (view.refuses() || this.refuses()) return;
     const set = { [emphasis]: !this.has(emphasis) };
     const { from, to, cells } = view.selection;
-    if (from === to && !cells) this.ahead = this.enabled ? { at: from, set: { ...this.ahead?.set, ...set } } : undefined;
+    if (from === to && !cells) this.ahead = { at: from, set: { ...this.ahead?.set, ...set } };
     else void this.change((range) => ({ op: "format", ...range, set }));
   }
 
@@ -176,7 +182,7 @@ export class Formatter {
   /** Formats the selection as one step of undo. */
   private async change(make: (range: Range, excerpt: StructureExcerpt) => Setting | Setting[]): Promise<void> {
     const { view } = this.editor;
-    if (!this.enabled || view.refuses()) return;
+    if (this.refuses() || view.refuses()) return;
     view.readSelection();
     const ranges = view.selectedRanges;
     const done = await this.structured.feed.withRange({ from: ranges[0].from, to: ranges.at(-1)!.to }, (excerpt, whole) => {

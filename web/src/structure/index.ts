@@ -84,7 +84,7 @@ export class StructureTools {
     if (!["footnote", "endnote", "link"].includes(kind)) return undefined;
     return () => {
       const { view } = this.editor;
-      if (!this.formatter.enabled || view.refuses() || !this.structured.excerpt.covers(view.selection)) return false;
+      if (this.formatter.refuses() || view.refuses() || !this.structured.excerpt.covers(view.selection)) return false;
       if (kind === "link") this.dialogs.inserting.link(view.selection, mine);
       else this.dialogs.inserting.note(kind, mine);
       return true;

@@ -55,14 +55,9 @@ export class InsertDialogs {
     if (!this.editor.view.refuses()) this.askForNote(`New ${kind}`, kind, undefined, (text) => this.inserting.note(kind, text));
   }
 
-  private get mayChange(): boolean {
-    if (!this.formatter.enabled) tell("That cannot be suggested. Leave Suggest first.");
-    return this.formatter.enabled;
-  }
-
   /** A new note has no `words`. `use` is also given the words from which the person began, perhaps before a reload. */
   private askForNote(title: string, box: string, words: string | undefined, use: (text: string, old: string) => void): void {
-    if (!this.mayChange) return;
+    if (this.formatter.refuses()) return;
     const old = (): string => form.draftedAbout ?? words ?? "";
     const send = (typed: string) => {
       const text = toNoteWords(typed);
@@ -84,7 +79,7 @@ export class InsertDialogs {
   }
 
   private async link(): Promise<void> {
-    if (!this.mayChange || !(await this.hasStructure())) return;
+    if (this.formatter.refuses() || !(await this.hasStructure())) return;
     const { inserting } = this;
     const old = inserting.selected("link");
     const input = h("input", { value: old?.target, placeholder: "example.com/terms", required: true, autocomplete: "off" });
@@ -113,7 +108,7 @@ export class InsertDialogs {
 
   private async reference(): Promise<void> {
     const { view } = this.editor;
-    if (!this.mayChange || !(await this.editor.whenSaved(() => false)) || !(await this.hasStructure())) return;
+    if (this.formatter.refuses() || !(await this.editor.whenSaved(() => false)) || !(await this.hasStructure())) return;
     const all = await this.structured.wholeDocument();
     if (!all) return tell("The clauses cannot be listed without a connection.");
     const numbered = all.answer.filter(({ number }) => number);

@@ -40,7 +40,7 @@ export class Notes {
     const button = (label: string, act: (object: PlacedObject) => void) => {
       const onclick = () => {
         const object = current();
-        if (object && formatter.enabled) act(object);
+        if (object && !formatter.refuses()) act(object);
         editor.view.focus();
         this.refresh();
       };

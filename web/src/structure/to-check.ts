@@ -180,7 +180,7 @@ export class ToCheck {
   /** A button that acts on some items as they were last listed. The selection is drawn only while the text has the focus. */
   private action(label: string, items: Item[], act: (items: Item[]) => Promise<unknown>): HTMLElement | false {
     const onclick = async () => {
-      if (!this.formatter.enabled) return tell("That cannot be suggested. Leave Suggest first.");
+      if (this.formatter.refuses()) return;
       if (!(await this.editor.whenSaved(() => false))) return;
       const listed = this.items.filter(({ id }) => items.some((item) => item.id === id));
       this.editor.view.readSelection();

@@ -27,12 +27,22 @@ export function showUnderNotice(...content: Node[]): void {
 
 export const endNotice = () => document.querySelector(".notice")?.remove();
 
-/** Shows a message at the foot of the page, until it is closed or another takes its place. */
-export function tell(message: string): void {
+/** Shows a message at the foot of the page, until it is closed or another takes its place. `offer` is a button that goes with it. */
+export function tell(message: string, offer?: HTMLElement): void {
   endNotice();
   const close = h("button", { class: "link", onclick: () => notice.remove() }, "Close");
-  const notice: HTMLElement = h("div", { class: "notice", role: "alert" }, message, close);
-  document.body.append(notice);
+  const notice: HTMLElement = h("div", { class: "notice", role: "alert" }, message, offer, close);
+  // A modal dialog covers all that is not within it. The sign-in box gets no notice, since that may quote the contract.
+  const dialog = [...document.querySelectorAll("dialog:modal:not(.asking)")].at(-1);
+  (dialog ?? document.body).append(notice);
+  const outlast = () => notice.parentNode === dialog && !document.querySelector("body > .notice") && document.body.append(notice);
+  dialog?.addEventListener("close", outlast, { once: true });
+}
+
+/** Whether this page was reached by a reload, or by Back or Forward. */
+export function hasComeBack(): boolean {
+  const [visit] = performance.getEntriesByType("navigation") as PerformanceNavigationTiming[];
+  return ["reload", "back_forward"].includes(visit?.type);
 }
 
 /** Never settles, so that the control which led there stays at work until the other page has come. */
