@@ -48,6 +48,8 @@ type Suggestion struct {
 	State   State            `json:"state"`
 	Reason  string           `json:"reason"`
 	Patches []SuggestedPatch `json:"patches"`
+	// At says where an outdated one belongs that has no patches, such as a notice.
+	At int `json:"at,omitempty"`
 	// Theirs is true if it came in the other side's reply to a turn, and Untracked if they had not tracked it.
 	Theirs    bool `json:"theirs,omitempty"`
 	Untracked bool `json:"untracked,omitempty"`

@@ -79,6 +79,7 @@ type Suggestion struct {
 	State     State             `json:"state" jsonschema:"pending, or outdated if its words have changed"`
 	Reason    string            `json:"reason"`
 	Patches   []SuggestedPatch  `json:"patches"`
+	At        int               `json:"at,omitzero" jsonschema:"where to show an outdated one that has no patches, such as a notice"`
 	Theirs    bool              `json:"theirs,omitzero" jsonschema:"it came in the other side's reply to a turn"`
 	Untracked bool              `json:"untracked,omitzero" jsonschema:"they made it without tracking it"`
 	On        *Beneath          `json:"on,omitzero" jsonschema:"it deletes some of another suggestion's new words, and its own patch is empty"`

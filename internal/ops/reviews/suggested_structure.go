@@ -89,6 +89,9 @@ func itemOf(s *review.Suggestion) Suggestion {
 	for _, c := range s.Changes() {
 		item.Patches = append(item.Patches, SuggestedPatch{At: c.At, Old: c.Old, New: c.New})
 	}
+	if len(item.Patches) == 0 && s.Outdated {
+		item.At = s.Span().From
+	}
 	if s.On != "" {
 		item.On = &Beneath{s.On, s.Within, s.Guards[0].Words}
 	}

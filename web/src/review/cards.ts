@@ -34,7 +34,7 @@ const refusals: Record<string, string> = {
 
 /** It stands for a difference in their file that no suggestion can take over. Its reason says what that is. */
 const isNotice = ({ theirs, state, reason, patches, formats }: Suggestion) =>
-  !!theirs && state === "outdated" && reason !== "" && !formats?.length && patches.every((patch) => patch.old + patch.new === "");
+  !!theirs && state === "outdated" && reason !== "" && !formats?.length && patches.length === 0;
 
 /** Draws the margin's cards. */
 export class Cards {

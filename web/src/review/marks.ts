@@ -29,7 +29,8 @@ export function toMark(kind: Kind, item: Mark["item"], position: (offset: number
   });
   const formatted = (item.formats ?? []).map(({ from, to, look }) => ({ from: position(from), to: position(look ? to : from) }));
   const places = joinRanges([...changes, ...formatted]);
-  return { kind: "suggestions", key, item, changes, formatted, from: places[0]?.from ?? 0, to: places.at(-1)?.to ?? 0 };
+  const at = item.at ? position(item.at) : 0;
+  return { kind: "suggestions", key, item, changes, formatted, from: places[0]?.from ?? at, to: places.at(-1)?.to ?? at };
 }
 
 export function moveMark(mark: Mark, changes: readonly Change[]): void {

@@ -155,7 +155,11 @@ func (r *receiver) follow(proposed *drafts.View, pending, parts []collate.Hunk) 
 			continue
 		}
 		from, to := collate.Follow(r.ours, h.Old.From), collate.Follow(r.ours, h.Old.To)
-		if !collate.Meets(r.ourReaches, h.Old) && !undoesRewording(h) && !r.needsDeletedColumn(h) {
+		meetsOurs := collate.Meets(r.ourReaches, h.Old)
+		if start, isAbove := r.aboveOurRewording(h); isAbove {
+			from, meetsOurs = start, false
+		}
+		if !meetsOurs && !undoesRewording(h) && !r.needsDeletedColumn(h) {
 			wanted = append(wanted, collate.Hunk{Old: collate.Span{From: from, To: from + h.Old.Len()}, New: h.New, By: h.By})
 			continue
 		}
@@ -185,6 +189,21 @@ func (r *receiver) follow(proposed *drafts.View, pending, parts []collate.Hunk) 
 		}
 	}
 	return r.withoutHalvesOfMoves(wanted, outdated)
+}
+
+// aboveOurRewording is for a hunk that only adds whole paragraphs, above one whose first words we have changed since sending.
+// The two touch, but do not compete. It gives where that paragraph starts in the agreed view.
+func (r *receiver) aboveOurRewording(h collate.Hunk) (start int, isAbove bool) {
+	at := h.Old.From
+	k := sort.Search(len(r.ours), func(k int) bool { return r.ours[k].Old.To >= at })
+	if h.Old.Len() > 0 || k == len(r.ours) || r.ours[k].Old.From != at || at == len(r.sent.Words) {
+		return 0, false
+	}
+	ours := r.ours[k]
+	addsWhole := (at == 0 || r.sent.Words[at-1] == '\n') && strings.HasSuffix(h.New.Of(r.wording.Words), "\n")
+	onlyRewords := !strings.Contains(ours.Old.Of(r.sent.Words)+ours.New.Of(r.agreed.Words), "\n")
+	isInTable := len(r.sent.CellAt(at))+len(r.wording.CellAt(h.New.From))+len(r.wording.CellAt(h.New.To-1)) > 0
+	return ours.New.From, addsWhole && onlyRewords && !isInTable
 }
 
 // isAgreedAlready is true of a hunk of words that we have made too since sending, as by accepting it.
