@@ -673,6 +673,7 @@ type MeAnswer struct {
 	Author      string   `json:"author,omitzero"` // of the caller's edits
 	Groups      []string `json:"groups,omitzero"`
 	MayEdit     *bool    `json:"may_edit,omitzero"`     // the document in the query
+	MayShare    *bool    `json:"may_share,omitzero"`    // the document in the query, and end its shares
 	SuggestOnly bool     `json:"suggest_only,omitzero"` // the credential may suggest and comment, and not change the text, of any document or of the one in the query
 }
 
@@ -1601,6 +1602,54 @@ type WallsAnswer struct {
 	Walls []ListedWall `json:"walls"`
 	Next  string       `json:"next,omitzero"` // the after of the next page; absent on the last
 	Stale bool         `json:"stale"`
+}
+
+type WatchChange struct {
+	Version string      `json:"version"`
+	From    int         `json:"from,omitzero"` // where a watched range starts in the whole text
+	Edits   []WatchEdit `json:"edits"`         // to apply in order, each to the result of the last
+}
+
+type WatchCursor struct {
+	ID      string `json:"id"` // names the browser tab
+	Name    string `json:"name,omitzero"`
+	Version string `json:"version,omitzero"` // the version that the offsets refer to
+	Anchor  int    `json:"anchor"`
+	Head    int    `json:"head"`
+	Gone    bool   `json:"gone,omitzero"`
+	Site    string `json:"site"`
+}
+
+type WatchEdit struct {
+	ID          string       `json:"id,omitzero"`          // absent in a catch-up, which has only patches
+	Subject     string       `json:"subject,omitzero"`     // in the place of id, what an edit without patches is about
+	Act         string       `json:"act,omitzero"`         // what it records or decides
+	Suggestions bool         `json:"suggestions,omitzero"` // that list has changed
+	Comments    bool         `json:"comments,omitzero"`    // that list has changed
+	Structure   bool         `json:"structure,omitzero"`   // the structure has changed
+	Author      string       `json:"author,omitzero"`
+	Agent       bool         `json:"agent,omitzero"`
+	Overlap     bool         `json:"overlap,omitzero"` // someone else rewrote the same words at the same time
+	Patches     []WatchPatch `json:"patches"`
+}
+
+type WatchPatch struct {
+	At     int    `json:"at"`
+	Delete int    `json:"delete,omitzero"`
+	Insert string `json:"insert,omitzero"`
+}
+
+type WatchReset struct {
+	Version string `json:"version"`
+	From    int    `json:"from,omitzero"` // where a watched range starts in the whole text
+	Text    string `json:"text"`          // to start over from
+}
+
+type WatchStatus struct {
+	Version     string `json:"version"`
+	From        int    `json:"from,omitzero"` // where a watched range starts in the whole text
+	Stale       bool   `json:"stale"`
+	StalenessMS int64  `json:"staleness_ms"`
 }
 
 type Wording struct {

@@ -863,6 +863,8 @@ export interface MeAnswer {
   groups?: string[];
   /** the document in the query */
   may_edit?: boolean;
+  /** the document in the query, and end its shares */
+  may_share?: boolean;
   /** with which the caller's IDs must begin; empty without security */
   name: string;
   real_name?: string;
@@ -2028,6 +2030,68 @@ export interface WallsAnswer {
   next?: string;
   stale: boolean;
   walls: ListedWall[];
+}
+
+export interface WatchChange {
+  /** to apply in order, each to the result of the last */
+  edits: WatchEdit[];
+  /** where a watched range starts in the whole text */
+  from?: number;
+  version: string;
+}
+
+export interface WatchCursor {
+  anchor: number;
+  gone?: boolean;
+  head: number;
+  /** names the browser tab */
+  id: string;
+  name?: string;
+  site: string;
+  /** the version that the offsets refer to */
+  version?: string;
+}
+
+export interface WatchEdit {
+  /** what it records or decides */
+  act?: string;
+  agent?: boolean;
+  author?: string;
+  /** that list has changed */
+  comments?: boolean;
+  /** absent in a catch-up, which has only patches */
+  id?: string;
+  /** someone else rewrote the same words at the same time */
+  overlap?: boolean;
+  patches: WatchPatch[];
+  /** the structure has changed */
+  structure?: boolean;
+  /** in the place of id, what an edit without patches is about */
+  subject?: string;
+  /** that list has changed */
+  suggestions?: boolean;
+}
+
+export interface WatchPatch {
+  at: number;
+  delete?: number;
+  insert?: string;
+}
+
+export interface WatchReset {
+  /** where a watched range starts in the whole text */
+  from?: number;
+  /** to start over from */
+  text: string;
+  version: string;
+}
+
+export interface WatchStatus {
+  /** where a watched range starts in the whole text */
+  from?: number;
+  stale: boolean;
+  staleness_ms: number;
+  version: string;
 }
 
 export interface Wording {

@@ -908,6 +908,7 @@ MeAnswer = TypedDict("MeAnswer", {
     "docs": list[str],
     "groups": NotRequired[list[str]],
     "may_edit": NotRequired[bool],
+    "may_share": NotRequired[bool],
     "name": str,
     "real_name": NotRequired[str],
     "role": str,
@@ -1619,6 +1620,54 @@ WallsAnswer = TypedDict("WallsAnswer", {
     "next": NotRequired[str],
     "stale": bool,
     "walls": list[ListedWall],
+})
+
+WatchPatch = TypedDict("WatchPatch", {
+    "at": int,
+    "delete": NotRequired[int],
+    "insert": NotRequired[str],
+})
+
+WatchEdit = TypedDict("WatchEdit", {
+    "act": NotRequired[str],
+    "agent": NotRequired[bool],
+    "author": NotRequired[str],
+    "comments": NotRequired[bool],
+    "id": NotRequired[str],
+    "overlap": NotRequired[bool],
+    "patches": list[WatchPatch],
+    "structure": NotRequired[bool],
+    "subject": NotRequired[str],
+    "suggestions": NotRequired[bool],
+})
+
+WatchChange = TypedDict("WatchChange", {
+    "edits": list[WatchEdit],
+    "from": NotRequired[int],
+    "version": str,
+})
+
+WatchCursor = TypedDict("WatchCursor", {
+    "anchor": int,
+    "gone": NotRequired[bool],
+    "head": int,
+    "id": str,
+    "name": NotRequired[str],
+    "site": str,
+    "version": NotRequired[str],
+})
+
+WatchReset = TypedDict("WatchReset", {
+    "from": NotRequired[int],
+    "text": str,
+    "version": str,
+})
+
+WatchStatus = TypedDict("WatchStatus", {
+    "from": NotRequired[int],
+    "stale": bool,
+    "staleness_ms": int,
+    "version": str,
 })
 
 
