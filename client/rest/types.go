@@ -106,7 +106,7 @@ type BudgetLimits struct {
 
 type CapAnswer struct {
 	ID       string    `json:"id"`    // agent:NAME, matter:ID, or agent:* for each agent with no cap of its own
-	Limit    int64     `json:"limit"` // null if there is none
+	Limit    *int64    `json:"limit"` // null if there is none
 	Day      time.Time `json:"day,omitzero"`
 	Used     int64     `json:"used"`              // what is spent or held today; for agent:*, by the agent under it that has used most
 	Conflict bool      `json:"conflict,omitzero"` // changes have raced, and this is the lowest of them until the next
@@ -114,7 +114,7 @@ type CapAnswer struct {
 }
 
 type CapRequest struct {
-	Limit int64 `json:"limit"` // tokens a day; 0 pauses, and null removes the cap
+	Limit *int64 `json:"limit"` // tokens a day; 0 pauses, and null removes the cap
 }
 
 type CapsAnswer struct {
@@ -557,7 +557,7 @@ type ListView struct {
 
 type ListedCap struct {
 	ID       string    `json:"id"`    // agent:NAME, matter:ID, or agent:* for each agent with no cap of its own
-	Limit    int64     `json:"limit"` // null if there is none
+	Limit    *int64    `json:"limit"` // null if there is none
 	Day      time.Time `json:"day,omitzero"`
 	Used     int64     `json:"used"`              // what is spent or held today; for agent:*, by the agent under it that has used most
 	Conflict bool      `json:"conflict,omitzero"` // changes have raced, and this is the lowest of them until the next
@@ -1459,6 +1459,7 @@ type Suggestion struct {
 	State     string            `json:"state"` // pending, or outdated if its words have changed
 	Reason    string            `json:"reason"`
 	Patches   []SuggestedPatch  `json:"patches"`
+	At        int               `json:"at,omitzero"`        // where to show an outdated one that has no patches, such as a notice
 	Theirs    bool              `json:"theirs,omitzero"`    // it came in the other side's reply to a turn
 	Untracked bool              `json:"untracked,omitzero"` // they made it without tracking it
 	On        *Beneath          `json:"on,omitzero"`        // it deletes some of another suggestion's new words, and its own patch is empty
