@@ -54,7 +54,9 @@ func TestOnlyAModelCallsReservationStandsForTokens(t *testing.T) {
 	}
 	ledger, err := c.Charges(t.Context(), "")
 	check(t, err)
-	if paid := result.StructuredContent.(map[string]any); !slices.ContainsFunc(ledger, func(row client.Charge) bool { return row.Tokens > 0 && fmt.Sprint(row.Tokens) == fmt.Sprint(paid["tokens"]) }) {
+	if paid := result.StructuredContent.(map[string]any); !slices.ContainsFunc(ledger, func(row client.Charge) bool {
+		return row.Tokens > 0 && fmt.Sprint(row.Tokens) == fmt.Sprint(paid["tokens"])
+	}) {
 		t.Errorf("the call's cost is not the edit's: %v", paid)
 	}
 }
