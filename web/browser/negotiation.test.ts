@@ -133,6 +133,7 @@ test("a contract is negotiated through three rounds", async (t) => {
   await ada.press("Control+Alt+f");
   await page.getByLabel("The note").fill("Signed for.");
   await press("Save");
+  await page.waitForSelector("[aria-label=Notes] >> text=Signed for."); // That moves the panel below it, and so the next button.
   await press("Send to the other side…");
   await shown("Our changes", "two", "three", "[a note or a picture]", "Signed for.", " sterling");
   const third = await download();
