@@ -6,6 +6,7 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 ## The protocol
 
 - [The main job](main-job.md): no leader, because of the wait for an acknowledgement; what prior art says of snapshots and budgets. **Start here.**
+- [The protocol in full](protocol-in-full.md): every rule with its special cases and time limits, why the invariants hold, and the glossary.
 - [Meetings](meetings.md): the card rides on the probe, and every participant works out the epoch for itself.
   **Partly replaced:** who proposes a view, by [one rule](one-view-change-rule.md); the last pause, by [speculative entries](no-pause.md).
 - [No pause](no-pause.md): sites draft and go on witnessing through a meeting, so that no acknowledgement waits for one.
@@ -20,6 +21,7 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 - [Documents apart](documents-apart.md): the shard applies an entry without its text, so a slow or a large document delays only itself.
 - [Chunks](chunks.md): a snapshot lists chunks and holds none; when a replica may vote before they have come.
 - [Partial snapshots](partial-snapshots.md): a wiped shard votes and serves before it has every document's record.
+- [A site that missed an import](stale-returns.md): its donor goes by the index of changes, and new documents are listed after the snapshot.
 - [Settings keep their order](settings.md): one version, one ID and one decision for five kinds of change, and a witness for each wall, share and revocation.
 - [Erasing a document](erasing.md): redacting the log in place, a legal hold that no erasure can beat, and scrubbing the store.
 - [A refill that lost history](whole-history.md): a learner that gave up too soon, and two sites that gave up their logs.

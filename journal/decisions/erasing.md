@@ -7,7 +7,7 @@ Status: stands.
 A misfiled privileged document could never be removed. The contract now asks that none of its text is left in a site's files within 5 minutes of that site's hearing of it, even with another site away.
 Deleting the document's keys does not come near that. Its words are also in the shard's log, between other documents' edits, and Pebble keeps deleted values. The store's test shows that after a deletion they are still in both tables and write-ahead logs.
 
-The rules are in [the protocol](../../docs/protocol.md#erasing). The options below were compared on paper, and only the chosen ones were built.
+The rules are in [the protocol](protocol-in-full.md#erasing). The options below were compared on paper, and only the chosen ones were built.
 
 ## The log
 
@@ -74,3 +74,7 @@ Ten mutants each take out one rule, and all are caught. One, which logs late edi
 - A site that has voted for an erasure, and is cut off before it learns of the commit, has not heard of it.
 - A node of a group keeps its copy of a shard that has moved until the new host has a full one.
 - Backups, freed blocks and clients' copies are [the operator's](../../docs/operations.md#erasing).
+
+## Why the answer takes two seconds
+
+A site that is staler than that takes no edit until it has caught up, and marks its reads as stale. So after the 204 no site charges an edit to the document, or gives its text as fresh.

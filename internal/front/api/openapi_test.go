@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -150,6 +151,15 @@ func TestOpenAPIDescribesItsServerAndAWatchsEvents(t *testing.T) {
 			t.Errorf("%s is not described", name)
 		} else if err := api.check(described{map[string]describedMedia{"event": {Schema: events[name]}}}, "event", data); err != nil {
 			t.Errorf("%s %s: %v", name, data, err)
+		}
+	}
+}
+
+func TestParticularsAreOfRoutesThatExist(t *testing.T) {
+	routes := newServer(t.Context(), newFakeNode(), Options{}).routes()
+	for id := range particulars {
+		if !slices.ContainsFunc(routes, func(r route) bool { return r.id == id }) {
+			t.Errorf("no route has the ID %s", id)
 		}
 	}
 }
