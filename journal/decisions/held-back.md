@@ -1,6 +1,6 @@
 # Speed work that is held back
 
-Status: not in the product, but for admission, which was [built anew](../bugs/0.3.1/K27.md).
+Status: superseded. [Admission](../bugs/0.3.1/K27.md), [the index of names](list-index.md) and the plan with three builds were built anew, and history's index and the engine's heap were reworked in other ways. The patch no longer applies, and what follows is as it was written for 0.3.
 
 **None of this is in the product.** No speed work lands while a wrong answer is known, and [four are open](../../docs/known-issues/README.md), all in negotiations.
 [The patch](held-back.patch) applies to 6c34d112, and then needs `make web` and a new sample of format 12. Its own journal entries give each change's gain. It has:
