@@ -1,67 +1,55 @@
 # The state
 
-Release 0.4 is being made in four stages. **Two are over.** The second raised the ceilings by using more cores, and began matters and events. It did not make an edit cheaper, and every aim for the tail is still missed.
+Release 0.4 is finished. It adds matters, caps and bills, events, search, continuous backups and proxies, and it raised the ceilings by using more cores.
+**It did not make an edit cheaper, and nearly every aim for speed is missed.**
 
-| stage | work | state |
-| --- | --- | --- |
-| 1 | The gate, and the ground | done |
-| 2 | One edit's path on one document and for a firm; grey failures. Begin matters and events. | landed as below |
-| 3 | Follow the bottlenecks; Firm on separate machines; ten million documents, backups, caps and search | not begun |
-| 4 | Measure, check the promises, shorten the manual, and release | not begun |
-
-The figures are in two places: [one machine, beside 0.3.1](measurements/after-the-first-speed-work.md), and [twelve machines, phase by phase](measurements/where-the-time-goes.md).
+The figures are in two places: [one machine, beside earlier builds and other systems](../docs/performance.md), and [twelve machines](measurements/firm-for-ten-minutes.md).
 
 ## Open, worst first
 
-No loss or silently wrong answer is known but the first, which stands in the limits. The [known issues](../docs/known-issues/README.md) have the rest.
+The [known issues](../docs/known-issues/README.md) have the rest.
 
-1. **A loss, by reading only,** with two bad disks and a fast clock: [given-up disks](bugs/0.4/given-up-disks.md).
-2. **Starved node groups do not settle** (`starved-groups-1`, `one-wipe-waits`). Three independent checks saw it under the race detector, and one saw four shards set aside with no disk lost. Those runs were not judged, traced, or compared with 0.3.1. Placing by load and standing aside may have made it worse. **Begin here.**
-3. **`clients-hop-1`,** which this stage caused. Leaving a silent node cut the slowest edit from 6 s to 0.8, but under overload clients hop, and watches never go back to the host.
-4. **`taking-turns`.** Old bases in 150 documents at once, with memory nearly full, stopped a node for good. [A mend that is not shown to work](measurements/check-of-shelved-versions.md). Unsettled conflicts and `draws-in-memory` also grow, so memory is not yet flat.
-5. **One Day run on crowded cores left 5,458 edits unanswered,** as the load ran out of descriptors. Not traced.
-6. **A footprint can outlast its patch's record.** That panicked on one seed in 2,000, and is now guarded, but its cause is not known. Sweep more seeds of `TestBatchesAgreeWithApply`.
-7. **Smaller things, from the checks:** a blank node trusts its format for a suggester's share (`policy/offer.go`); a document forgets places beyond 1,000 readers; a stall within 0.2 s of a sudden load passes for a flood; `set-aside-1` fails about one seed in 1,000; `handover-stale-1` can fail the browser's failover test on crowded cores.
+1. **Two ways to a loss remain.** One needs two bad disks and a fast clock, and is by reading only: [given-up disks](bugs/0.4/given-up-disks.md). The other, `proxy-dots-1`, needs a proxy that decodes paths, and an old hostile ID or no security.
+2. **Wrong answers that nothing flags:** `early-clients`, in the middle of an upgrade; `caps-1` and `caps-2`, by which a cap can be passed for a day. A `PUT` of a matter replaces all its settings, so a misspelt `restricted` lifts the restriction.
+3. **One machine's loss under Firm costs its site seconds, for up to a minute** (`busy-takeover-1`), where the aim is one second. The neighbours copy whole histories while they serve. The load had a fault of its own in that run, since mended. **Begin here.**
+4. **Firm holds 50,000 edits/s, but is not flat.** In ten minutes a node's CPU rose by a fifth and the typical wait doubled. Edits mostly wait for votes. Calm texts that shelve still merge each edit twice.
+5. **Memory is not quite flat.** At a small budget the live heap gained 1 MB a minute, untraced. `many-agents` has no bound.
+6. **Formatted text is much slower than the plain text that we measure.** An edit that types "clause N" counts every paragraph (`read.unrecordedAmong`), which was 23% of a node in one profile.
+7. **Not traced:** one Day run under the race detector on starved cores left 69 edits unanswered; one starved run had 72 reads stale by 1 to 2 s; `ledger-handoff-1`; one failure of `TestBugARepeatedDecisionThatTheHistoryLacksTooIsRefused`, which 34 more runs did not repeat.
+8. **Smaller things:** a blank node trusts its format for a suggester's share (`policy/offer.go`); a document forgets places beyond 1,000 readers; `set-aside-1` fails about one seed in 1,000.
 
 ## What is left of each piece of work
 
-| work | landed | next |
+| work | done | missed, or not done |
 | --- | --- | --- |
-| One document | [loans, inquiries and lanes](decisions/one-busy-document.md); scenes as bytes; [quicker redlines](decisions/quicker-redlines.md) | The collector, and then the hottest clause. Texts with formatting or pins still admit the old way, and shelved ones merge on one core. [Details on disk, and the text first](decisions/details-on-disk.md), are not built. Runs of five minutes and an hour. |
-| One edit's cost | one writer for watchers; a cached clock | Nothing that shows. [One thread](decisions/as-few-threads.md) would save about 10%, and the ring is untried. Day takes 2.7 cores, and naming a version 1.5 s: [its profile](measurements/firms-tail-on-one-machine.md). |
-| A firm | [overlapping cycles](decisions/as-few-threads.md); [shelved versions](decisions/shelved-versions.md); [checkpoints and scrubs that follow the changes](decisions/grows-with-changes.md); placing by load; held refusals | [What stands in the way](measurements/where-the-time-goes.md#what-stands-in-the-way). Ten minutes at 50,000; one machine cut and another frozen; 30 minutes of filling; 90% under overload, which 79 and 84% missed. |
-| Failures | [both faults of the links](decisions/links-on-quic.md); slow disks stand aside; clients leave silent nodes; `status` prices an override; `witness-3` | `slow-partner-1`, `witness-2`, [`halves-6`](decisions/beside-a-retired-site.md), `one-wipe-waits`, `K30`, `K33`, `K34`, `known-32`, `lines-1`, `lines-4`. A site that is 12 MB behind on a thin line is often slower than it was. The table of waits, three times at Peak. Only the override reads `view.Standing`, and the model does not call `view.plan`. |
-| Matters | [the details of a charge](decisions/charge-details.md); [matters](decisions/matters.md), in every interface | Caps, prices and the bill; the providers' current SDKs. 100,000 matters take 75 MB resident, against 50, and replaced changes are read at every start. |
-| Events | [the cursor, streams, `forward`, mentions and seen](decisions/events.md) | Needs me, which gets 400; the screens; search; a million documents. A stale site's snapshot does not yet page from the index. |
-| Cold documents, backups, the release | untouched documents cost nothing; narrow scrubs | All else. `decisions/held-back.patch` still has the index of names, and no longer applies as it is. |
+| One document | [loans, inquiries and lanes](decisions/one-busy-document.md); [plans in jobs](decisions/plans-in-jobs.md); [sieves](decisions/sieves.md); [details on disk](decisions/details-on-disk.md) | The ceiling, the tails, and half the CPU: [profiles and rooflines](measurements/day-and-peak-in-0.4.md). The text is not sent before its history. The ring log is untried. No run of five minutes or an hour. |
+| A firm | [overlapping cycles](decisions/as-few-threads.md); [shelved versions](decisions/shelved-versions.md); [moves that settle](decisions/settling.md); [busy texts stay whole](decisions/busy-texts-stay-whole.md) | 25 ms, which a bare echo between the same machines misses too. 100,000 edits/s was carried only for 45 s, [earlier](measurements/where-the-time-goes.md). 90% under overload is not shown. The fill ran at an eighth of its rate. |
+| Failures | [both faults of the links](decisions/links-on-quic.md); slow disks stand aside; clients leave silent nodes; `status` prices an override; one standing for a disk | [The table of waits](measurements/waits-again.md) was not at Peak. Rows I and J miss 2 s, and F and K are worse. `witness-1`, `one-wipe-waits`, `K30`, `K33`, `K34`, `known-32`, `lines-1`, `lines-4`. |
+| Cold documents | [the list's index](decisions/list-index.md); returns by the index of changes; imports on all nodes | [At ten million](measurements/ten-million.md), lists, a return and an erasure miss their aims. 84 files a second, against 200. `K39`. A shard still has a cap, of a million documents. |
+| Backups | [continuous, and checked](measurements/check-of-continuous-backups.md) | A provider's own S3, and bases of many gigabytes, are untried. |
+| Matters and caps | [all four steps, checked](measurements/check-of-caps.md) | 100,000 matters take 80 MB, against 50. Caps cost 0.6 to 8.4% of CPU, against 5. Some of the providers' newest fields are refused. |
+| Events and search | [all three steps, checked](measurements/check-of-search.md) | Under Firm the index falls behind, and says so. Ten million documents would take hours to index. The cost with Needs me polled was cut from 6%, and not measured again. |
+| The release | nginx, `dev --secure`, metrics by route, the short manual | The dashboard's queries are tested, but it was never opened in Grafana. Six of the awkward things are known issues. |
 
 ## What to build on
 
-- **Format 13 is open.** Add a row to `features` in `internal/wire/format.go`: [how](../docs/formats.md). For a request, ask the node's `Require`, since a blank disk has the base format.
+- **Format 13 is closed with this release.** The next change of layout or meaning needs format 14: [how](../docs/formats.md).
 - **Shards step on several goroutines.** Whatever replicas share must be safe for that, and touching another shard's document needs `PauseOthers`.
-- **Any busy text may have its old versions on the disk.** Ask `IsCold` before using a base in a step.
-- **`quillmesh_edit_phase_seconds`** says where edits wait. No metric shows workers, loans or shelving.
-- **Rights** are decided in `access.Table.decide`. An edit still asks twice.
-- **`make generated`** writes every derived file. A new route also needs a row in `docs/bounds.md` and in the API's test of endpoints.
+- **Any text may have its old versions on the disk.** Ask `IsCold` before using a base in a step.
+- **A version that a client has been told binds later reads** (`Show`). Background readers, such as the index of words, must not set that.
+- **`quillmesh_edit_phase_seconds`** says where edits wait.
+- **Rights** are decided in `access.Table.decide`.
+- **`make generated`** writes every derived file. A new route also needs rows in `docs/bounds.md`, in the API's test of endpoints, and in the clients' table.
 - **`internal/check/upgrade`** upgrades six nodes of 624dc21e under load. Run it after any change between nodes.
 
 ## Checks
 
-| check | when | result |
-| --- | --- | --- |
-| `.ci/run`, from a new clone | see below | not yet whole on this stage's work |
-| `make model`, whole | c50ab937 | passed. The model of takeovers has since gained one weakening, and passes. |
-| `make word` | the first stage | passed |
-| A record under faults, with security on, in node groups | 11 rounds, up to 7786f4482 | [no breach in 475,000 edits](measurements/check-of-the-whole.md), and a planted fault was caught. One starved round made no progress. Promises 13, 15 and 17 to 19 were not checked. |
-| Every machine loses power | f424eda75 | nothing lost |
-| An independent attempt on each step | once each | [the records](measurements/README.md). Their own fixes were read by someone else, in most cases, but had no second attempt. |
-
-Not run: `make mutants`, `make sim`, Word itself, real providers, and a0fbfdc beside this build.
+CHECKS
 
 ## Working on one machine
 
-- A whole run of the tests beside eight busy clones fails a dozen timed tests, and reaches a third of the others in half an hour. Stop the others first.
-- The tests still take about twice the aim of twelve minutes. The durations of most new ones are not recorded: run `make test test-long RECORD=1` once on an idle machine.
-- Eight clones fill 60 GB of Go's build cache in an hour, even with `-trimpath`. Deleting by last use is safe while they build.
-- The quiet machine takes one benchmark at a time, so most of this stage's single figures are from crowded cores. Plan its turns.
-- For Firm on separate machines, use three load machines a site, and run the earlier build on the same ones: they differ by a third from one cluster to the next.
+- **A whole run of the tests needs the whole machine,** for over half an hour. Beside other work it takes twice that, and fails timed tests. Shortening it is overdue.
+- **Keep the main branch at a commit that has passed,** and gather work on another. Two stages' work waited because of ten failing tests.
+- `make mutants` is some tens of core-hours: each of 345 mutants is built, and each survivor runs 2,000 seeds of twenty kinds.
+- The quiet machine takes one benchmark at a time, and its host is sometimes starved. Look at how long its cores waited before you believe a run.
+- For Firm on separate machines, use three load machines a site. Checking the ledger of a ten-minute run takes five minutes more.
