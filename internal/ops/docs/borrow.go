@@ -135,8 +135,17 @@ func (o *Ops) renewLoan(ctx context.Context, doc string, l *loan, old applied, l
 	defer cancel()
 	newest, err := o.askToBorrow(ctx, &service.Borrow{Doc: doc})
 	if err == nil {
-		for _, from := range lenders {
-			if err = o.fetchWords(ctx, from, doc, old.Text, &newest.Text); err == nil {
+		for i, from := range lenders {
+			turn, endTurn := context.WithCancel(ctx)
+			defer endTurn()
+			if version := newest.Version; i+1 < len(lenders) && old.Version == "" {
+				go func() {
+					if o.isOutrun(turn, from, lenders[i+1], doc, version) {
+						endTurn()
+					}
+				}()
+			}
+			if err = o.fetchWords(turn, from, doc, old.Text, &newest.Text); err == nil {
 				break
 			}
 		}
@@ -148,6 +157,34 @@ func (o *Ops) renewLoan(ctx context.Context, doc string, l *loan, old applied, l
 	l.fetching, l.tooLarge = nil, bytes > o.node.RoomToBorrow() || err == node.ErrNoRoomToRead || err != nil && ctx.Err() != nil
 	if err == nil && !l.tooLarge && o.loans.byDoc[doc] == l {
 		l.applied, o.loans.bytes = newest, bytes
+	}
+}
+
+// headStart is a round trip between sites, and the load of an ordinary text.
+const headStart = 300 * time.Millisecond
+
+// isOutrun reports whether a lender is still loading a text when the next has it at hand. A site with no reader of a heavy text may need seconds.
+// Both are asked for none of its words, so a narrow line neither looks like a slow lender nor carries the text twice.
+func (o *Ops) isOutrun(ctx context.Context, lender, next *directory.Peer, doc, version string) bool {
+	ask := func(from *directory.Peer) <-chan error {
+		answered := make(chan error, 1)
+		go func() {
+			_, err := o.loans.read.At(ctx, o.node, from, Read{Doc: doc, At: version, Range: &Range{}})
+			answered <- err
+		}()
+		return answered
+	}
+	answered := ask(lender)
+	select {
+	case <-answered:
+		return false
+	case <-time.After(headStart):
+	}
+	select {
+	case <-answered:
+		return false
+	case err := <-ask(next):
+		return err == nil
 	}
 }
 
