@@ -34,6 +34,11 @@ With the first form, one text alone, over 320,000 edits, took 53 to 79 µs an ed
 - Calmer texts still shelve, and merge their edits twice from about their 50,000th. At 50,000 edits/s about 40 of Firm's documents are busy, and they have 44% of the edits (reasoned from Zipf's law).
 - A text that has shelved stays so when it gets busy.
 
+## Two later corrections
+
+- **The calm waits until every site has been back for 30 s.** All the busy texts calm down together, and their images and sweeps came as a site was returning. In `TestAResetDuringAReturnCostsLittle` the return that fell 30 to 37 s after the last edits took 3.6 s, and the others 1.8 to 2.3. While a site is away, only short memory now shelves such a text.
+- **A burst of under 7.5 s never shelved,** since the spell at the calm's start held its first version. `TestAReadOfAnOldVersionCountsInTheBudget` now waits for the calm on real nodes, where it used to restart one.
+
 ## Options
 
 | option | why not |

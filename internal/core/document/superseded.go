@@ -23,7 +23,7 @@ func (m Manifest) isLargerThan(bytes int) bool {
 	return bytes < 0
 }
 
-// NoteBorrowed says that a plain read is about to give another site's words for a version that has been applied here.
+// NoteBorrowed says that a plain read gives another site's words for a version that has been applied here.
 func (d *Document) NoteBorrowed(v mesh.Vector) { d.borrowed = new(d.Borrowed().Join(v)) }
 
 // Borrowed has all those versions.
