@@ -33,7 +33,7 @@ The [known issues](../docs/known-issues/README.md) have the rest.
 
 ## What to build on
 
-- **Format 13 is closed with this release.** The next change of layout or meaning needs format 14: [how](../docs/formats.md).
+- **Format 13 is closed with this release.** Name the released commit, and keep its sample. The next change of layout or meaning needs format 14: [how](../docs/formats.md).
 - **Shards step on several goroutines.** Whatever replicas share must be safe for that, and touching another shard's document needs `PauseOthers`.
 - **Any text may have its old versions on the disk.** Ask `IsCold` before using a base in a step.
 - **A version that a client has been told binds later reads** (`Show`). Background readers, such as the index of words, must not set that.

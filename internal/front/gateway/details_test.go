@@ -107,7 +107,7 @@ func TestTheLedgerHasTheProvidersOwnCounts(t *testing.T) {
 	if _, heard := billed["unheard"]; heard || min(all.CacheRead, all.CacheWrite) == 0 {
 		f.Fatalf("the provider's bill is %+v", billed)
 	}
-	line := fmt.Sprintf(",%d,%d,%d,%d,0,acme,dana\n", all.Input, all.CacheRead, all.CacheWrite, all.Output)
+	line := fmt.Sprintf(",%d,%d,%d,%d,0,acme,dana,0,%d\n", all.Input, all.CacheRead, all.CacheWrite, all.Output, all.Input+all.CacheRead+all.CacheWrite+all.Output)
 	if file := f.do(0, f.Admin, "GET /v1/pool/spend?by=matter,for&format=csv&fresh=true", "").Body; !strings.Contains(file, line) {
 		f.Errorf("the CSV file lacks %s: %s", line, file)
 	}
