@@ -10,7 +10,10 @@ export async function atNode(client: Client, doc: string, text: string): Promise
   const [events, closed] = [new Map<string | undefined, ChangeEvent>(), new AbortController()];
   let heard = () => {};
   const hearing = async (isEnough: () => boolean) => {
-    while (!isEnough()) await new Promise<void>((resolve) => (heard = resolve));
+    while (!isEnough()) {
+      if (events.has(undefined)) throw new Error("the watch broke and was sent a catch-up, which names no edit");
+      await new Promise<void>((resolve) => (heard = resolve));
+    }
   };
   let isLive = false;
   const stream = client.watch(

@@ -226,15 +226,15 @@ test("no name takes a request to another path", async (t) => {
   await client.erase("old/../lease");
   assert.deepEqual(only.asked, [
     "/v1/docs/lease/shares?id=..%2F..%2Flease&fresh=true",
-    "/v1/docs/lease/shares/..%2F..%2Flease",
+    "/v1/docs/lease/shares/%7F..%2F%7F..%2Flease",
     "/v1/docs/lease/shares?id=..&fresh=true",
     "/v1/docs/lease/shares/%00..",
     "/v1/docs/lease%232/shares?id=s&fresh=true",
     "/v1/docs/lease%232/shares/s",
     "/v1/docs/lease%3Fold/legal-hold?fresh=true",
     "/v1/docs/lease%3Fold",
-    "/v1/docs/old%2F..%2Flease/legal-hold?fresh=true",
-    "/v1/docs/old%2F..%2Flease",
+    "/v1/docs/old%2F%7F..%2Flease/legal-hold?fresh=true",
+    "/v1/docs/old%2F%7F..%2Flease",
   ]);
 });
 

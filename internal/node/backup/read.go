@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"iter"
+	"sync"
 
 	"quillmesh.dev/quillmesh/internal/wire"
 )
@@ -24,6 +25,8 @@ type readSegment struct {
 func (r Reader) segments(ctx context.Context, of *run, first, last uint64, wantsRows func(Part, uint64) bool) iter.Seq2[*readSegment, error] {
 	return func(yield func(*readSegment, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
+		var fetching sync.WaitGroup
+		defer fetching.Wait()
 		defer cancel()
 		var ahead []chan *readSegment
 		var previous *readSegment
@@ -31,11 +34,11 @@ func (r Reader) segments(ctx context.Context, of *run, first, last uint64, wants
 			for ; next <= last && len(ahead) < atOnce; next++ {
 				fetched := make(chan *readSegment, 1)
 				ahead = append(ahead, fetched)
-				go func(n uint64) {
-					s := &readSegment{number: n}
+				s := &readSegment{number: next}
+				fetching.Go(func() {
 					s.err = r.fetch(ctx, of, s, wantsRows)
 					fetched <- s
-				}(next)
+				})
 			}
 			s := <-ahead[0]
 			if s.err == nil && previous != nil && !bytes.Equal(s.Previous, previous.hash) {
