@@ -14,6 +14,7 @@ Each is a record of one build. The fixes that it led to stand, but its figures a
 ## Speed
 
 - [After the first speed work of 0.4](after-the-first-speed-work.md): Hot, Firm and Peak beside 0.3.1, in three alternate runs.
+- [Has one document's ceiling fallen?](has-hot-got-slower.md): CPU for an edit and for an idle node, before and after the later work of 0.4.
 - [Where the time goes](where-the-time-goes.md): Firm at full size on twelve machines, phase by phase, beside the limit.
 - [Firm for ten minutes](firm-for-ten-minutes.md): what a long run on twelve machines showed that short ones hid, and what the machines alone cost.
 - [All the speed work together, under faults](check-of-the-whole.md): a record of clients' requests, with each new path forced and counted.

@@ -1,0 +1,33 @@
+# Has one document's ceiling fallen?
+
+**We found no cause in the code, and the ceiling itself has not been timed side by side on a quiet machine.**
+
+At 50,000 offered, 7786f4482 [acknowledged 45,700 to 49,000 edits/s](after-the-first-speed-work.md). Some hours later 42e50a370 got 39,100 in the one run whose host was hardly starved, and 22,400 and 28,900 in starved ones. Those runs lasted 15 s, not 12.
+Details on disk, caps, sieves, search, route metrics and backups had come between. So we compared the profiles of 7786f4482 and 95e1c2236, on a crowded machine.
+
+## CPU for an edit
+
+Alternate runs on seven shared cores said little: the same build took 108 to 137 µs an edit. So both ran **at once on the same cores**, each at 5,000 edits/s of `bench hot`, three times. The figures are µs for an edit at one node, from 25 s of all three nodes' profiles. Every check passed.
+
+| | 7786f4482 | 95e1c2236 |
+| --- | --- | --- |
+| everything | 129, 128, 130 | 132, 133, 127 |
+| the shard's step, which is serial | 24.2, 24.0, 23.2 | 25.8, 24.3, 25.8 |
+| of that, the rows for caps (`drawUnderCaps`) | none | 0.5, 0.6, 1.0 |
+| the jobs that have the text | 21.0, 21.5, 19.6 | 22.0, 21.7, 19.5 |
+| their partitions | 18.5, 19.4, 19.6 | 17.5, 19.0, 17.7 |
+| the search indexer | none | 0.1, 0.2, 0.1 |
+
+The step costs about 6% more, and half of that is the rows for caps. It [is not what limits a document](../decisions/one-busy-document.md#what-limits-it-now) at 48,000 edits/s, so we changed nothing. No other suspect shows in the profiles.
+All of the day's draws together (`drawn.add`) are an eighth of the step, since each walks a tree twice. That is the place to look once the step is the limit.
+
+## An idle node
+
+It was said to have gone from 0.09 cores to 0.18, but those figures are from different days, and no older build ran beside the later one. Here three builds ran at once, with `GOMAXPROCS=32`, for 10, 10 and 40 s.
+
+| | 624dc21e | 7786f4482 | 95e1c2236 |
+| --- | --- | --- | --- |
+| cores | 0.11, 0.10, 0.09 | 0.10, 0.11, 0.10 | 0.12, 0.12, 0.10 |
+| wakings of threads a second | 2,350, 2,510, 2,400 | 2,220, 2,440, 2,380 | 2,250, 2,350, 2,550 |
+
+The search indexer reads the contract once, 5 s after its last edit, in 0.13 s. That falls within a pause of 10 s, and adds 0.01. We could not make 0.18 appear, and do not know its cause.
