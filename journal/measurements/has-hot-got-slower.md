@@ -7,7 +7,8 @@ Details on disk, caps, sieves, search, route metrics and backups had come betwee
 
 ## CPU for an edit
 
-Alternate runs on seven shared cores said little: the same build took 108 to 137 µs an edit. So both ran **at once on the same cores**, each at 5,000 edits/s of `bench hot`, three times. The figures are µs for an edit at one node, from 25 s of all three nodes' profiles. Every check passed.
+Alternate runs on seven shared cores, at 8,000 to 10,000 edits/s, said little: 7786f4482 took 108 to 137 µs an edit, e2df97a31 108 to 123, and 95e1c2236 112 to 144. In one run each at 14,000, batched, the first took 98 and fell behind, and the last took 108 and kept up.
+So those two ran **at once on the same cores**, each at 5,000 edits/s of `bench hot`, three times. The figures are µs for an edit at one node, from 25 s of all three nodes' profiles. Every check passed.
 
 | | 7786f4482 | 95e1c2236 |
 | --- | --- | --- |
@@ -31,3 +32,7 @@ It was said to have gone from 0.09 cores to 0.18, but those figures are from dif
 | wakings of threads a second | 2,350, 2,510, 2,400 | 2,220, 2,440, 2,380 | 2,250, 2,350, 2,550 |
 
 The search indexer reads the contract once, 5 s after its last edit, in 0.13 s. That falls within a pause of 10 s, and adds 0.01. We could not make 0.18 appear, and do not know its cause.
+
+## Not measured
+
+Nothing here ran above 14,000 edits/s, so a cause that acts only near the ceiling is not ruled out. One candidate is that a busy node [no longer pauses between syncs](../decisions/rounds.md), which was never timed by itself. Three alternate runs of the two commits on a quiet machine would settle the question.
