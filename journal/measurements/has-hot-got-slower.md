@@ -2,7 +2,7 @@
 
 **We found no cause in the code, and the ceiling itself has not been timed side by side on a quiet machine.**
 
-At 50,000 offered, 7786f4482 [acknowledged 45,700 to 49,000 edits/s](after-the-first-speed-work.md). Some hours later 42e50a370 got 39,100 in the one run whose host was hardly starved, and 22,400 and 28,900 in starved ones. Those runs lasted 15 s, not 12.
+At 50,000 offered, 7786f4482 [acknowledged 45,700 to 49,000 edits/s](after-the-first-speed-work.md). Some hours later 64c245d62 got 39,100 in the one run whose host was hardly starved, and 22,400 and 28,900 in starved ones. Those runs lasted 15 s, not 12.
 Details on disk, caps, sieves, search, route metrics and backups had come between. So we compared the profiles of 7786f4482 and 95e1c2236, on a crowded machine.
 
 ## CPU for an edit
