@@ -17,6 +17,7 @@ Each is a record of one build. The fixes that it led to stand, but its figures a
 - [Has one document's ceiling fallen?](has-hot-got-slower.md): CPU for an edit and for an idle node, before and after the later work of 0.4.
 - [Where the time goes](where-the-time-goes.md): Firm at full size on twelve machines, phase by phase, beside the limit.
 - [Firm for ten minutes](firm-for-ten-minutes.md): what a long run on twelve machines showed that short ones hid, and what the machines alone cost.
+- [The release, under faults](check-of-the-release.md): no wrong answer with caps, matters, events and backups, but capped agents that wait for every shard, and times that were not shown.
 - [All the speed work together, under faults](check-of-the-whole.md): a record of clients' requests, with each new path forced and counted.
 - [The baseline](baseline.md) and [the scenarios' first runs](bench-first-runs.md): where the figures started.
 - [Figures after the path was shortened](figures-after-one-trip.md): Peak, Day, Hot, overload and a return, beside 0.2.
