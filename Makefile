@@ -113,11 +113,12 @@ model:
 	go test ./internal/check/model/precedence -v -timeout 0 -authors 3
 	go test ./internal/check/model/precedence -v -timeout 0 -replacements 3
 
-# Takes the figures of docs/performance.md afresh. BASELINE is a commit, or a folder with its source.
-BASELINE ?= 834a5a7
+# Takes the figures of docs/performance.md afresh. BASELINE and PREVIOUS are each a commit, or a folder with its source.
+BASELINE ?= a0fbfdc
+PREVIOUS ?= 624dc21e
 RUNS ?= 3
 performance:
-	perf/build.sh $(BASELINE)
+	perf/build.sh $(BASELINE) $(PREVIOUS)
 	perf/run.sh $(RUNS)
 
 # Plays Peak, and Hot at 8,000 edits/s, on the commit BASE and on the working tree in turn. About ten minutes, on eight quiet cores or more.

@@ -1,23 +1,21 @@
 #!/usr/bin/env bash
-# Builds into out/perf all that run.sh needs. The argument is the baseline: a commit, or a folder with its source.
+# Builds into out/perf all that run.sh needs. The arguments are the first version and the last release: each a commit, or a folder with its source.
 set -euo pipefail
-baseline=$1
-if [ -d "$baseline" ]; then baseline=$(realpath "$baseline"); fi
 cd "$(dirname "$0")/.."
 work=$PWD/out/perf
 rm -rf "$work"
 mkdir -p "$work"
 
-if [ ! -d "$baseline" ]; then
-	git archive --prefix=baseline-source/ "$baseline" | tar -x -C "$work"
-	baseline=$work/baseline-source
-fi
-
 build() {
-	go build -C "$2" -buildvcs=false -o "$work/$1" ./cmd/quillmesh
-	go build -C "$2" -buildvcs=false -tags faults -o "$work/$1-faults" ./cmd/quillmesh
+	local source=$2
+	if [ ! -d "$source" ]; then
+		git archive --prefix="$1-source/" "$source" | tar -x -C "$work"
+		source=$work/$1-source
+	fi
+	go build -C "$source" -buildvcs=false -o "$work/$1" ./cmd/quillmesh
 }
-build baseline "$baseline"
+build baseline "$1"
+build previous "$2"
 build final .
 go build -buildvcs=false -o "$work/quillmesh-lab" ./cmd/quillmesh-lab
 go build -C perf -o "$work/perf" .

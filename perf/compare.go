@@ -18,7 +18,7 @@ func compare() error {
 	})
 	for run := range *runs {
 		// Neither build always follows the other's writes to the disk.
-		order := slices.Clone(builds)
+		order := []string{baseline, final}
 		if run%2 == 1 {
 			slices.Reverse(order)
 		}

@@ -2,7 +2,6 @@ package main
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/json"
 	"log"
 	"os"
@@ -21,11 +20,7 @@ const anyCores = ""
 // playIn puts a build's nodes under the final build's load, and records the outcome. A job's last output stays in NAME.log.
 // A run that breaks a promise or does not finish is a result too, and no error.
 func (j job) playIn(dir, build, cores string) error {
-	nodes := build
-	if j.faults {
-		nodes += "-faults"
-	}
-	words := slices.Concat([]string{program("quillmesh-lab"), "bench"}, strings.Fields(j.args), []string{"--binary", program(nodes), "--data", dir, "--json"})
+	words := slices.Concat([]string{program("quillmesh-lab"), "bench"}, strings.Fields(j.args), []string{"--binary", program(build), "--data", dir, "--json"})
 	if cores != anyCores {
 		words = append([]string{"taskset", "-c", cores}, words...)
 	}
@@ -42,12 +37,12 @@ func (j job) playIn(dir, build, cores string) error {
 	if failure != nil {
 		log.Printf("FAILED %s, %s: %s", j.name, build, orLastLine(broken, said.String()))
 	}
-	return record(j.name, cmp.Or(j.subject, build), figures, strings.Fields(j.figures))
+	return record(j.name, build, figures, strings.Fields(j.figures))
 }
 
 func program(name string) string { return filepath.Join(*workDir, name) }
 
-// readOutcome takes the figures of the RESULT line, and adds two from the report's main window.
+// readOutcome takes the figures of the RESULT line, and adds the resident memory in the report's main window.
 func readOutcome(reportJSON []byte, said string) (figures row, broken []string) {
 	_, summary, _ := strings.Cut(said, "RESULT ")
 	summary, _, _ = strings.Cut(summary, "\n")
@@ -56,20 +51,13 @@ func readOutcome(reportJSON []byte, said string) (figures row, broken []string) 
 	if json.Unmarshal(reportJSON, &report) != nil || len(report.Windows) == 0 {
 		return figures, nil
 	}
-	var slowest, resident bench.Number
-	unanswered := false
-	for _, s := range report.Windows[0].Sites {
-		slowest, unanswered = max(slowest, s.Ack.Max), unanswered || s.Acknowledged < s.Edits
-	}
+	var resident bench.Number
 	for _, n := range report.Windows[0].Nodes {
 		if n.Node != "load" {
 			resident = max(resident, n.ResidentMB)
 		}
 	}
-	figures["ack_max_ms"], figures["resident_mb"] = slowest.String(), resident.String()
-	if unanswered {
-		figures["ack_max_ms"] = never
-	}
+	figures["resident_mb"] = resident.String()
 	return figures, report.Failures
 }
 

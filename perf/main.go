@@ -12,18 +12,17 @@ import (
 )
 
 const usage = `usage: perf [flags] STEP
-  age [BUILD]  both builds, or one, age documents with a site away, and time its return
-  round BUILD  plays every other scenario once against "baseline" or "final"
-  sustain RATE holds the final build at so many edits a second for three minutes
+  age [BUILD]  all builds, or one, age a document with a site away, and time its return
+  round BUILD  plays every other scenario once against "baseline", "previous" or "final"
   engine       replays the peers' trace in our text engine once
   peers        runs etcd, Hocuspocus, Yjs and Loro once
-  compare      plays Peak and Hot on both builds in turn, and prints how they differ
+  compare      plays Peak and Hot on "baseline" and "final" in turn, and prints how they differ
   report       rewrites the document's tables and plots from the results`
 
-// The two builds, in the order in which they take turns.
-const baseline, final = "baseline", "final"
+// The builds, from the oldest: the first version, the last release, and this source.
+const baseline, previous, final = "baseline", "previous", "final"
 
-var builds = []string{baseline, final}
+var builds = []string{baseline, previous, final}
 
 var (
 	workDir    = flag.String("work", "../out/perf", "the `folder` with the programs, and for the clusters' disks")
@@ -32,7 +31,7 @@ var (
 	age        = flag.Int("age", 3_600_000, "the `edits` by which documents are aged")
 	ageTail    = flag.Duration("age-tail", 2*time.Minute, "how much of the ageing, at its end, is at Peak's pace")
 	only       = flag.String("only", "", "the `scenarios` of a round, by their result files and with commas (default: all)")
-	runs       = flag.Int("runs", 3, "how many documents each build ages, or how often it is compared")
+	runs       = flag.Int("runs", 3, "how often each build is compared")
 	duration   = flag.Duration("duration", 30*time.Second, "how long each run of a comparison is measured")
 )
 
@@ -52,8 +51,6 @@ func step(name, argument string) error {
 		return ageDocuments(argument)
 	case name == "round" && slices.Contains(builds, argument):
 		return playRound(argument)
-	case name == "sustain" && argument != "":
-		return sustain(argument)
 	case name == "engine":
 		return recordEngine("quillmesh", replayTrace())
 	case name == "peers":

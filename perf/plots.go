@@ -19,7 +19,7 @@ const grey, blue, orange = "#8c959f", "#0969da", "#bc4c00"
 
 func (all results) plots() map[string]string {
 	both := func(label, file, figure string) []mark {
-		return []mark{{label + ", baseline", grey, all.sample(file, baseline, figure)}, {label + ", now", blue, all.sample(file, final, figure)}}
+		return []mark{{label + ", first build", grey, all.sample(file, baseline, figure)}, {label + ", now", blue, all.sample(file, final, figure)}}
 	}
 	other := func(label, file, subject, figure string) []mark {
 		return []mark{{label, orange, all.sample(file, subject, figure)}}
@@ -28,13 +28,7 @@ func (all results) plots() map[string]string {
 		"img/perf-latency.svg": plot("Acknowledgement p99 above the floor at 2,000 edits/s, worst site (ms)",
 			both("Peak", "peak", "ack_p99_ms"), other("etcd, at Northmoor", "etcd", "northmoor", "ack_p99_ms"),
 			both("a site killed", "kill", "ack_p99_ms"), both("paused", "pause", "ack_p99_ms"),
-			both("cut off", "cut", "ack_p99_ms"), both("slow disk", "slow-disk", "ack_p99_ms"),
 			other("etcd's leader killed", "etcd-kill", "varnholm", "ack_p99_ms")),
-		"img/perf-throughput.svg": plot("Edits a second on one document",
-			both("the ceiling", "ceiling", "ceiling"), both("the same for each core", "ceiling", "rate/node_cores"),
-			other("Hocuspocus, saturated, one core", "hocuspocus", "4000", "rate")),
-		"img/perf-memory.svg": plot("A node after 3,600,000 edits with a site away (MB)",
-			both("resident above idle", "stale-disk", "resident_above_idle_mb"), both("live heap", "stale-disk", "live_heap_mb")),
 	}
 }
 

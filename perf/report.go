@@ -53,16 +53,17 @@ func (all results) tables() map[string]string {
 			"ack_p50_ms: p50, ms", "ack_p99_ms: p99, ms", "longest_gap_ms: longest gap, ms"),
 		"hocuspocus": all.table("edits/s offered", "hocuspocus", []string{"2000", "3000", "4000"},
 			"rate: acknowledged", "ack_p50_ms: p50, ms", "ack_p99_ms: p99, ms", "node_cores: cores"),
-		"sustained": all.table("edits/s offered", "sustained", []string{"10000", "20000"},
-			"rate: acknowledged", "ack_p50_ms: p50, ms", "ack_p99_ms: p99, ms", "node_cores: cores", "resident_mb: resident, MB"),
 		"engines": all.table("engine", "engines", []string{"quillmesh", "loro", "yjs"},
 			"edits: edits made", "rate: edits/s", "resident_mb: resident, MB", "snapshot_mb: snapshot, MB", "load_ms: load, ms"),
 	}
 	for name, list := range targets {
-		tables[name] = markdownRow("", "target", "baseline", "now", "") + rule(5)
+		tables[name] = markdownRow("", "target", "first build", "0.3.1", "now", "") + rule(6)
 		for _, t := range list {
-			before, now := all.sample(t.file, baseline, t.figure), all.sample(t.file, final, t.figure)
-			tables[name] += markdownRow(t.what, t.bound.String(), before.String(), now.String(), t.bound.judge(now))
+			cells := []string{t.what, t.bound.String()}
+			for _, build := range builds {
+				cells = append(cells, all.sample(t.file, build, t.figure).String())
+			}
+			tables[name] += markdownRow(append(cells, t.bound.judge(all.sample(t.file, final, t.figure)))...)
 		}
 	}
 	return tables
@@ -93,7 +94,7 @@ func rule(columns int) string            { return strings.Repeat("| --- ", colum
 
 // String is the median, and the range if there is one.
 func (s sample) String() string {
-	text := "no figure"
+	text := "-"
 	if len(s.values) > 0 {
 		text = number(s.median())
 		if least, most := number(s.least()), number(s.most()); least != most {

@@ -6,15 +6,13 @@ cd "$(dirname "$0")"
 perf=../out/perf/perf
 
 rm -f results/*.csv
-$perf -runs "$runs" age
+$perf age
+$perf engine
 for _ in $(seq "$runs"); do
-	$perf round baseline
-	$perf round final
-	$perf engine
+	for build in baseline previous final; do
+		$perf round $build
+	done
 	$perf peers
-done
-for rate in 10000 20000; do
-	$perf sustain $rate
 done
 $perf report
 rm -r ../out/perf
