@@ -48,6 +48,8 @@ type Suggestion struct {
 	State   State            `json:"state"`
 	Reason  string           `json:"reason"`
 	Patches []SuggestedPatch `json:"patches"`
+	// At says where an outdated one belongs that has no patches, such as a notice.
+	At int `json:"at,omitempty"`
 	// Theirs is true if it came in the other side's reply to a turn, and Untracked if they had not tracked it.
 	Theirs    bool `json:"theirs,omitempty"`
 	Untracked bool `json:"untracked,omitempty"`
@@ -94,7 +96,7 @@ type Remark struct {
 	Text string `json:"text"`
 	// External means that it goes to the other side in a Word file. A reply goes only if its comment does.
 	External bool `json:"external"`
-	FromFile bool `json:"from_file"`         // it came in a Word file, so nobody can change it
+	FromFile bool `json:"from_file"`         // it came in a Word file, so nobody can reword or delete it
 	Revision int  `json:"revision"`          // how often its author has changed it
 	InDoubt  bool `json:"in_doubt,omitzero"` // its file may have been another deal's, so any person may set External
 

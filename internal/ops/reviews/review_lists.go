@@ -79,6 +79,7 @@ type Suggestion struct {
 	State     State             `json:"state" jsonschema:"pending, or outdated if its words have changed"`
 	Reason    string            `json:"reason"`
 	Patches   []SuggestedPatch  `json:"patches"`
+	At        int               `json:"at,omitzero" jsonschema:"where to show an outdated one that has no patches, such as a notice"`
 	Theirs    bool              `json:"theirs,omitzero" jsonschema:"it came in the other side's reply to a turn"`
 	Untracked bool              `json:"untracked,omitzero" jsonschema:"they made it without tracking it"`
 	On        *Beneath          `json:"on,omitzero" jsonschema:"it deletes some of another suggestion's new words, and its own patch is empty"`
@@ -101,7 +102,7 @@ type Reply struct {
 	Byline
 	Text     string `json:"text"`
 	External bool   `json:"external" jsonschema:"it goes to the other side in a Word file; a reply only if its comment does"`
-	FromFile bool   `json:"from_file" jsonschema:"it came in a Word file, so nobody can change it"`
+	FromFile bool   `json:"from_file" jsonschema:"it came in a Word file, so nobody can reword or delete it"`
 	Revision int    `json:"revision" jsonschema:"how often its author has changed it"`
 	InDoubt  bool   `json:"in_doubt,omitzero" jsonschema:"its file may have been another deal's, so any person may say whether it is external"`
 
