@@ -27,7 +27,7 @@ func (all results) plots() map[string]string {
 	return map[string]string{
 		"img/perf-latency.svg": plot("Acknowledgement p99 above the floor at 2,000 edits/s, worst site (ms)",
 			both("Peak", "peak", "ack_p99_ms"), other("etcd, at Northmoor", "etcd", "northmoor", "ack_p99_ms"),
-			both("a site killed", "kill", "ack_p99_ms"), both("paused", "pause", "ack_p99_ms"),
+			both("a site killed", "kill", "ack_p99_ms"),
 			other("etcd's leader killed", "etcd-kill", "varnholm", "ack_p99_ms")),
 	}
 }

@@ -30,6 +30,7 @@ func TestATargetIsMetOnlyByEveryRun(t *testing.T) {
 		{atMost(5), sample{values: []float64{1, 2}, failed: 1}, "**not in every run**"},
 		{atMost(5), sample{values: []float64{1, 6, 7}}, "**missed**"},
 		{atMost(5), sample{failed: 3}, "**missed**"},
+		{atMost(5), sample{}, "not measured"},
 		{atLeast(5), sample{values: []float64{5, 6, 7}}, "met"},
 		{atLeast(5), sample{values: []float64{1, 4, 7}}, "**missed**"},
 	} {

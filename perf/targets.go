@@ -32,6 +32,8 @@ func (b bound) judge(s sample) string {
 	switch {
 	case b.words == "":
 		return ""
+	case len(s.values) == 0 && s.failed == 0:
+		return "not measured"
 	case len(s.values) == 0 || !b.holds(s.median()):
 		return "**missed**"
 	case s.failed > 0 || !b.holds(s.least()) || !b.holds(s.most()):

@@ -22,7 +22,7 @@ At 21f7fa8, Hot and all nine runs of three minutes (20,000, 30,000 and 50,000 ed
 
 ## Where the page's figures come from
 
-Every run is in [the result files](../../perf/results). The baseline is 834a5a7.
+Every run is in `perf/results`, as it was at 624dc21e. The baseline is 834a5a7.
 
 | tables | our commit | machines |
 | --- | --- | --- |
