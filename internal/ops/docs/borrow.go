@@ -135,20 +135,7 @@ func (o *Ops) renewLoan(ctx context.Context, doc string, l *loan, old applied, l
 	defer cancel()
 	newest, err := o.askToBorrow(ctx, &service.Borrow{Doc: doc})
 	if err == nil {
-		for i, from := range lenders {
-			turn, endTurn := context.WithCancel(ctx)
-			defer endTurn()
-			if version := newest.Version; i+1 < len(lenders) && old.Version == "" {
-				go func() {
-					if o.isOutrun(turn, from, lenders[i+1], doc, version) {
-						endTurn()
-					}
-				}()
-			}
-			if err = o.fetchWords(turn, from, doc, old.Text, &newest.Text); err == nil {
-				break
-			}
-		}
+		err = o.fetchFromEither(ctx, lenders[0], doc, old.Text, &newest.Text)
 	}
 	o.loans.mu.Lock()
 	defer o.loans.mu.Unlock()
@@ -160,12 +147,42 @@ func (o *Ops) renewLoan(ctx context.Context, doc string, l *loan, old applied, l
 	}
 }
 
+// fetchFromEither turns to the third site if the nearest fails, or is outrun.
+func (o *Ops) fetchFromEither(ctx context.Context, nearest *directory.Peer, doc string, old Text, t *Text) error {
+	turn, endTurn := context.WithCancel(ctx)
+	defer endTurn()
+	if version := t.Version; old.Version == "" {
+		go func() {
+			if o.isOutrun(turn, nearest, doc, version) {
+				endTurn()
+			}
+		}()
+	}
+	err := o.fetchWords(turn, nearest, doc, old, t)
+	if err == nil {
+		return nil
+	} else if next := o.otherLender(ctx, doc, nearest); next != nil {
+		return o.fetchWords(ctx, next, doc, old, t)
+	}
+	return err
+}
+
+// otherLender is nil if there is none just now. After a heal, one link comes up later than the other.
+func (o *Ops) otherLender(ctx context.Context, doc string, than *directory.Peer) *directory.Peer {
+	for _, lender := range o.node.Lenders(ctx, doc) {
+		if lender.Site != than.Site {
+			return lender
+		}
+	}
+	return nil
+}
+
 // headStart is a round trip between sites, and the load of an ordinary text.
 const headStart = 300 * time.Millisecond
 
 // isOutrun reports whether a lender is still loading a text when the next has it at hand. A site with no reader of a heavy text may need seconds.
 // Both are asked for none of its words, so a narrow line neither looks like a slow lender nor carries the text twice.
-func (o *Ops) isOutrun(ctx context.Context, lender, next *directory.Peer, doc, version string) bool {
+func (o *Ops) isOutrun(ctx context.Context, lender *directory.Peer, doc, version string) bool {
 	ask := func(from *directory.Peer) <-chan error {
 		answered := make(chan error, 1)
 		go func() {
@@ -175,10 +192,14 @@ func (o *Ops) isOutrun(ctx context.Context, lender, next *directory.Peer, doc, v
 		return answered
 	}
 	answered := ask(lender)
-	select {
-	case <-answered:
-		return false
-	case <-time.After(headStart):
+	var next *directory.Peer
+	for wait := headStart; next == nil; wait = headStart / 6 {
+		select {
+		case <-answered:
+			return false
+		case <-time.After(wait):
+			next = o.otherLender(ctx, doc, lender)
+		}
 	}
 	select {
 	case <-answered:

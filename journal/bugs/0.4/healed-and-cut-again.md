@@ -9,7 +9,9 @@ Its pages are now `Unshown`, and a glance names the version that its own read mu
 ## The loan came too late
 The nearest site had no reader of the text, and took 1.2 s to load it, or over 3 on starved cores. The other had it in memory. A read waits 1.5 s for a loan.
 A lender that has not answered a read of no words in 300 ms is now left, if the next answers one first. The usual loan costs one small request more, and no round trip.
-Beside a full load on five shared cores, 1 run of 7 passed before, and 6 of 8 after. One of those two was still late, and was not traced. The other was the next fault.
+Beside a full load on five shared cores, 1 run of 7 passed before, and 6 of 8 after. One of those two was the next fault. The other was still late, as were 2 of 14 later runs.
+None of those was traced, but in one the snapshot came as the second link was coming up, and the lenders were listed only once. The second is now looked for when it is needed.
+Then 30 runs of 30 passed, six at a time on five cores. Ten such runs had passed without that, so the cause is likely and not shown.
 
 ## A plain read went backwards
 Once, the site gave the newest text, was cut off, and then gave the text from before its outage. That run was not traced. Reading found one way, which a test then reproduced:
