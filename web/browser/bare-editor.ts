@@ -25,7 +25,7 @@ const element = () => ({
   append: (text: unknown) => typeof text === "string" && text !== "Close" && notices.push(text),
 });
 Object.assign(globalThis, {
-  document: { hidden: true, createElement: element, querySelector: () => null, body: element() },
+  document: { hidden: true, createElement: element, querySelector: () => null, querySelectorAll: () => [], body: element() },
 });
 
 /** As much of a TextView as the structure needs. */
