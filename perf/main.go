@@ -29,7 +29,7 @@ var (
 	resultsDir = flag.String("results", "results", "the `folder` of result files")
 	docsDir    = flag.String("docs", "../docs", "the `folder` with performance.md")
 	age        = flag.Int("age", 3_600_000, "the `edits` by which documents are aged")
-	ageTail    = flag.Duration("age-tail", 2*time.Minute, "how much of the ageing, at its end, is at Peak's pace")
+	ageTail    = flag.Duration("age-tail", time.Minute, "how much of the ageing, at its end, is at Peak's pace")
 	only       = flag.String("only", "", "the `scenarios` of a round, by their result files and with commas (default: all)")
 	runs       = flag.Int("runs", 3, "how often each build is compared")
 	duration   = flag.Duration("duration", 30*time.Second, "how long each run of a comparison is measured")

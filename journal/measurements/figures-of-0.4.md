@@ -46,5 +46,5 @@ Rounds 1, 2 and 3. Times are p99s, in ms above the floor.
 - **Memory is worse than in both older builds.** With a site away for 3,600,000 edits, the live heap was 372 MB, against 222 and 280, and a target of 80. It is one run, and we did not look for the cause.
 - **Peak has not measurably changed.** The three builds' ranges overlap. With TLS the new build's median is the worse one, by two runs in which the load was later too.
 - **20,000 edits/s on an aged text** has a shorter tail than in 0.3.1, for a quarter more cores. The first build needs fewer than either.
-- **No build carried 50,000 edits/s in one document,** even in the quiet round. The load program was itself seconds late in all those runs, so they do not tell the nodes' ceiling from the machine's.
+- **No build carried 50,000 edits/s in one document,** even in the quiet round. The load program was itself seconds late in all those runs, so they do not tell the nodes' ceiling from the machine's. An earlier build of 0.4 came closer: see [whether the ceiling fell](has-hot-got-slower.md).
 - **Hocuspocus fell behind at 3,000 edits/s,** where [an earlier run](figures-after-the-rebuild.md), on other machines, at times carried 4,000. We did not find why. It shared this machine with the other systems.
