@@ -13,9 +13,9 @@ The [known issues](../docs/known-issues/README.md) have the rest.
 2. **Wrong answers that nothing flags:** `early-clients`, in the middle of an upgrade; `caps-1` and `caps-2`, by which a cap can be passed for a day. A `PUT` of a matter replaces all its settings, so a misspelt `restricted` lifts the restriction.
 3. **One machine's loss under Firm costs its site seconds, for up to a minute** (`busy-takeover-1`), where the aim is one second. The neighbours copy whole histories while they serve. The load had a fault of its own in that run, since mended. **Begin here.**
 4. **Firm holds 50,000 edits/s, but is not flat.** In ten minutes a node's CPU rose by a fifth and the typical wait doubled. Edits mostly wait for votes. Calm texts that shelve still merge each edit twice.
-5. **Memory is not quite flat.** At a small budget the live heap gained 1 MB a minute, untraced. `many-agents` has no bound.
+5. **One large document takes more memory than in 0.3.1:** a live heap of 372 MB against 280, in one run, and untraced. **Nor is memory quite flat.** At a small budget the live heap gained 1 MB a minute, untraced. `many-agents` has no bound.
 6. **Formatted text is much slower than the plain text that we measure.** An edit that types "clause N" counts every paragraph (`read.unrecordedAmong`), which was 23% of a node in one profile.
-7. **Not traced:** one Day run under the race detector on starved cores left 69 edits unanswered; one starved run had 72 reads stale by 1 to 2 s; `ledger-handoff-1`; one failure of `TestBugARepeatedDecisionThatTheHistoryLacksTooIsRefused`, which 34 more runs did not repeat.
+7. **Not traced:** one Day run under the race detector on starved cores left 69 edits unanswered; one starved run had 72 reads stale by 1 to 2 s; `ledger-handoff-1`; one failure of `TestBugARepeatedDecisionThatTheHistoryLacksTooIsRefused`, which 34 more runs did not repeat; an idle node's 0.19 cores, and [whether one document's ceiling fell](measurements/has-hot-got-slower.md).
 8. **Smaller things:** a blank node trusts its format for a suggester's share (`policy/offer.go`); a document forgets places beyond 1,000 readers; `set-aside-1` fails about one seed in 1,000.
 
 ## What is left of each piece of work
@@ -27,7 +27,7 @@ The [known issues](../docs/known-issues/README.md) have the rest.
 | Failures | [both faults of the links](decisions/links-on-quic.md); slow disks stand aside; clients leave silent nodes; `status` prices an override; one standing for a disk | [The table of waits](measurements/waits-again.md) was not at Peak. Rows I and J miss 2 s, and F and K are worse. `witness-1`, `one-wipe-waits`, `K30`, `K33`, `K34`, `known-32`, `lines-1`, `lines-4`. |
 | Cold documents | [the list's index](decisions/list-index.md); returns by the index of changes; imports on all nodes | [At ten million](measurements/ten-million.md), lists, a return and an erasure miss their aims. 84 files a second, against 200. `K39`. A shard still has a cap, of a million documents. |
 | Backups | [continuous, and checked](measurements/check-of-continuous-backups.md) | A provider's own S3, and bases of many gigabytes, are untried. |
-| Matters and caps | [all four steps, checked](measurements/check-of-caps.md) | 100,000 matters take 80 MB, against 50. Caps cost 0.6 to 8.4% of CPU, against 5. Some of the providers' newest fields are refused. |
+| Matters and caps | [all four steps, checked](measurements/check-of-caps.md) | 100,000 matters take 80 MB, against 50. Caps cost 0.6 to 8.4% of CPU, against 5, and wait for every shard (`caps-3`). Some of the providers' newest fields are refused. |
 | Events and search | [all three steps, checked](measurements/check-of-search.md) | Under Firm the index falls behind, and says so. Ten million documents would take hours to index. The cost with Needs me polled was cut from 6%, and not measured again. |
 | The release | nginx, `dev --secure`, metrics by route, the short manual | The dashboard's queries are tested, but it was never opened in Grafana. Six of the awkward things are known issues. |
 
@@ -44,7 +44,15 @@ The [known issues](../docs/known-issues/README.md) have the rest.
 
 ## Checks
 
-CHECKS
+| check | result |
+| --- | --- |
+| A record under faults, with security, node groups, caps and events | [No loss, leak, overspend or wrong answer in 690,000 edits](measurements/check-of-the-release.md), and six planted faults were caught. The machine was crowded, so the time limits are not shown, and three runs failed on them. One later change, to how a healed site borrows a text, is not covered. |
+| Every machine loses power | [Nothing acknowledged was lost.](measurements/firm-for-ten-minutes.md#every-machine-loses-its-power) |
+| `make model` | It passed whole on c50ab937. On the release, the exhaustive searches and the takeovers passed, and the random walks with 200,000 in place of ten million. |
+| `make mutants` | Not run whole. Only the 32 that are new in this release were run, with 100 seeds in place of 2,000. |
+| An independent attempt on each step | [The records](measurements/README.md). Their own fixes, the mends of the page, and the last fixes of [a healed site](bugs/0.4/healed-and-cut-again.md) were read, but had no second attempt. |
+
+Not run: `make sim`, `make soak`, `make performance` in one piece, Word itself, and real providers.
 
 ## Working on one machine
 
