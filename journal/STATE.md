@@ -15,7 +15,7 @@ The [known issues](../docs/known-issues/README.md) have the rest.
 4. **Firm holds 50,000 edits/s, but is not flat.** In ten minutes a node's CPU rose by a fifth and the typical wait doubled. Edits mostly wait for votes. Calm texts that shelve still merge each edit twice.
 5. **One large document takes more memory than in 0.3.1:** a live heap of 372 MB against 280, in one run, and untraced. **Nor is memory quite flat.** At a small budget the live heap gained 1 MB a minute, untraced. `many-agents` has no bound.
 6. **Formatted text is much slower than the plain text that we measure.** An edit that types "clause N" counts every paragraph (`read.unrecordedAmong`), which was 23% of a node in one profile.
-7. **Not traced:** one Day run under the race detector on starved cores left 69 edits unanswered; one starved run had 72 reads stale by 1 to 2 s; `ledger-handoff-1`; one failure of `TestBugARepeatedDecisionThatTheHistoryLacksTooIsRefused`, which 34 more runs did not repeat; an idle node's 0.19 cores, and [whether one document's ceiling fell](measurements/has-hot-got-slower.md).
+7. **Not traced:** one Day run under the race detector on starved cores left 69 edits unanswered; one starved run had 72 reads stale by 1 to 2 s; `ledger-handoff-1`; one failure of `TestBugARepeatedDecisionThatTheHistoryLacksTooIsRefused`, which 34 more runs did not repeat; [stalls of up to a second](measurements/has-hot-got-slower.md#on-a-quiet-machine) in one document beyond its ceiling.
 8. **Smaller things:** a blank node trusts its format for a suggester's share (`policy/offer.go`); a document forgets places beyond 1,000 readers; `set-aside-1` fails about one seed in 1,000.
 
 ## What is left of each piece of work
@@ -46,17 +46,19 @@ The [known issues](../docs/known-issues/README.md) have the rest.
 
 | check | result |
 | --- | --- |
+| `.ci/run`, from a new clone | ab4ac449b: 5,189 passed and none failed, in 32 minutes. Only the journal has changed since. An earlier run on a crowded machine had eight failures. Six were mended, and two were put down to the crowding: a slow export, and a watch that was sent a catch-up. |
+| `make word` | The command ran out of its 30 minutes on a crowded machine, with no failure. Its Word tests then all passed, in twelve parts. Its test of the API got 503s at the lowest priority, and passed on idle cores. |
 | A record under faults, with security, node groups, caps and events | [No loss, leak, overspend or wrong answer in 690,000 edits](measurements/check-of-the-release.md), and six planted faults were caught. The machine was crowded, so the time limits are not shown, and three runs failed on them. One later change, to how a healed site borrows a text, is not covered. |
 | Every machine loses power | [Nothing acknowledged was lost.](measurements/firm-for-ten-minutes.md#every-machine-loses-its-power) |
 | `make model` | It passed whole on c50ab937. On the release, the exhaustive searches and the takeovers passed, and the random walks with 200,000 in place of ten million. |
-| `make mutants` | Not run whole. Only the 32 that are new in this release were run, with 100 seeds in place of 2,000. |
+| `make mutants` | Not run whole. Only the 32 that are new in this release were run, with 100 seeds in place of 2,000. **Two survived:** `cap-figures-before-commit` and `erasure-has-no-position`. Those of sheets and seals were all caught. |
 | An independent attempt on each step | [The records](measurements/README.md). Their own fixes, the mends of the page, and the last fixes of [a healed site](bugs/0.4/healed-and-cut-again.md) were read, but had no second attempt. |
 
 Not run: `make sim`, `make soak`, `make performance` in one piece, Word itself, and real providers.
 
 ## Working on one machine
 
-- **A whole run of the tests needs the whole machine,** for over half an hour. Beside other work it takes twice that, and fails timed tests. Shortening it is overdue.
+- **A whole run of the tests needs the whole machine,** for over half an hour. Beside other work it takes half as long again, and fails timed tests. Shortening it is overdue.
 - **Keep the main branch at a commit that has passed,** and gather work on another. Two stages' work waited because of ten failing tests.
 - `make mutants` is some tens of core-hours: each of 345 mutants is built, and each survivor runs 2,000 seeds of twenty kinds.
 - The quiet machine takes one benchmark at a time, and its host is sometimes starved. Look at how long its cores waited before you believe a run.

@@ -36,3 +36,18 @@ The search indexer reads the contract once, 5 s after its last edit, in 0.13 s. 
 ## Not measured
 
 Nothing here ran above 14,000 edits/s, so a cause that acts only near the ceiling is not ruled out. One candidate is that a busy node [no longer pauses between syncs](../decisions/rounds.md), which was never timed by itself. Three alternate runs of the two commits on a quiet machine would settle the question.
+
+## On a quiet machine
+
+Three alternate runs of 7786f4482 and the release's code (ab4ac449b), on 32 cores, on new documents, under one load program. Every check passed. The host took most from the earlier build's first run and the release's third.
+
+| | 7786f4482 | the release |
+| --- | --- | --- |
+| Hot at 50,000, 12 s: acknowledged a second | 42,600, 47,400, 47,500 | 46,900, 46,900, 42,500 |
+| the same: p99, ms | 3,397, 1,539, 1,202 | 2,534, 2,131, 4,151 |
+| the same: the longest gap between acknowledgements, ms | 192, 214, 133 | **1,081, 630, 933** |
+| Peak with TLS, 12 s: p99, ms | 6.9, 6.5, 7.1 | 6.6, 6.1, 6.2 |
+| the same: seen elsewhere; cores | 10.0 to 10.5; 1.12 to 1.21 | 9.8 to 10.1; 1.06 to 1.14 |
+| idle, cores | 0.13 | 0.13 to 0.14 |
+
+So the ceiling has not fallen, and the low figures of the release's run came from its host. But beyond its ceiling the release stalls for up to a second, which the earlier build did not. That is not traced.
