@@ -22,6 +22,7 @@ type clock struct {
 	cache   replica.ClockCache
 
 	replacedAt, arrivingAt, arrivingBytes, sendingSince, answersFrom [mesh.Sites]atomic.Int64 // as in a health.Link
+	arrivingSubject                                                  [mesh.Sites]atomic.Uint64
 }
 
 func (c *clock) Now() mesh.Instant { return instantsStart.Add(time.Since(c.started)) }
@@ -37,7 +38,7 @@ func (c *clock) Clock() replica.Clock {
 	for site := range links {
 		links[site] = health.Link{
 			ReplacedAt: mesh.Instant(c.replacedAt[site].Load()), ArrivingAt: mesh.Instant(c.arrivingAt[site].Load()),
-			AnswersFrom:   mesh.Instant(c.answersFrom[site].Load()),
+			AnswersFrom: mesh.Instant(c.answersFrom[site].Load()), ArrivingSubject: c.arrivingSubject[site].Load(),
 			ArrivingBytes: int(c.arrivingBytes[site].Load()), SendingSince: mesh.Instant(c.sendingSince[site].Load()),
 		}
 	}
@@ -56,9 +57,10 @@ func (n *Node) noteLengthened(to string, roundTrip time.Duration) {
 }
 
 // noteArriving takes a piece of a large message of so many bytes.
-func (n *Node) noteArriving(from string, bytes int) {
+func (n *Node) noteArriving(from string, bytes int, subject uint64) {
 	if c := n.directory.Find(from); c != nil {
 		n.clock.arrivingBytes[c.Site].Store(int64(bytes))
+		n.clock.arrivingSubject[c.Site].Store(subject)
 		n.clock.arrivingAt[c.Site].Store(int64(n.clock.Now()))
 	}
 }

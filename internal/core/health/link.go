@@ -9,8 +9,9 @@ type Link struct {
 	ArrivingAt mesh.Instant // when a piece of a large message last came
 	// AnswersFrom is when the first answer can come, after messages have left a relay for a link that lags.
 	AnswersFrom mesh.Instant
-	// ArrivingBytes is the size of that whole message.
-	ArrivingBytes int
+	// ArrivingBytes is the size of that whole message, and ArrivingSubject what it answers, or 0 if its sender has not said.
+	ArrivingBytes   int
+	ArrivingSubject uint64
 	// SendingSince is when the oldest large message that is still on its way to the site was sent, or 0 if there is none.
 	// Only those for edits and votes count.
 	SendingSince mesh.Instant

@@ -1,6 +1,8 @@
 package peer
 
 import (
+	"maps"
+	"slices"
 	"sync"
 	"time"
 )
@@ -17,6 +19,7 @@ const (
 type assembly struct {
 	mu            sync.Mutex
 	largeMessages map[largeMessage]*partial
+	labelled      map[largeMessage]progress // those of them that have lately moved
 	bytes         int
 	nextSweep     time.Duration
 }
@@ -43,6 +46,9 @@ func (a *assembly) add(k chunk, now time.Duration) []byte {
 	copy(p.payload[k.index*chunkSize:], k.data)
 	p.have[k.index] = true
 	p.missing--
+	if k.mayHaveTwin() {
+		a.labelled[k.largeMessage] = progress{k.subject(), k.from, p.missing, now}
+	}
 	if p.missing > 0 {
 		return nil
 	}
@@ -58,10 +64,20 @@ func (a *assembly) begin(what largeMessage) *partial {
 		a.bytes += what.size
 	}
 	if a.largeMessages == nil {
-		a.largeMessages = map[largeMessage]*partial{}
+		a.largeMessages, a.labelled = map[largeMessage]*partial{}, map[largeMessage]progress{}
 	}
 	a.largeMessages[what] = p
 	return p
+}
+
+// labelledSince forgets the labelled messages that have not moved since some time, and lists the rest. Like expire, it does not wait.
+func (a *assembly) labelledSince(since time.Duration) []progress {
+	if !a.mu.TryLock() {
+		return nil
+	}
+	defer a.mu.Unlock()
+	maps.DeleteFunc(a.labelled, func(_ largeMessage, p progress) bool { return p.lastAt < since })
+	return slices.Collect(maps.Values(a.labelled))
 }
 
 // expire frees the large messages of senders that died.

@@ -135,10 +135,13 @@ func (c *conn) handleChunk(r *wire.Reader) {
 	if c.isDisplaced() {
 		return
 	}
+	if c.heardLabel.id == k.id {
+		k.Answers = c.heardLabel.answers
+	}
 	if k.to != m.config.Self {
 		m.relayChunk(c.link, k)
 	} else if m.knows(k.from) {
-		m.config.Arriving(k.from, k.size)
+		m.config.Arriving(k.from, k.size, k.Answers)
 		if k.isCopy() {
 			m.inflow.add(len(k.data), m.now())
 		}

@@ -44,6 +44,7 @@ func (c *conn) carry(k chunk, now time.Duration) {
 	}
 	k.sentAt, c.crowded = now, false
 	c.chunks, c.inFlight = append(c.chunks, k), c.inFlight+len(k.data)
+	c.sendLabel(&k)
 	c.enqueue(k.head(), k.data)
 }
 

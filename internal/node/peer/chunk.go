@@ -34,7 +34,8 @@ type chunk struct {
 	index int
 	data  []byte
 
-	Copy                           // A relay is told only the need.
+	Copy                           // A relay is told only the need, and the label.
+	yields           bool          // to the others of its need, since its twin is ahead
 	taken            *bool         // by the next node, on any of the connections that were given it
 	queuedAt, sentAt time.Duration // at this node
 	ticket           congestion.Ticket
@@ -93,6 +94,15 @@ func (q *chunkQueue) deleteIf(unwanted func(chunk) bool) {
 	}
 }
 
+// putLast has some chunks yield.
+func (q *chunkQueue) putLast(yields func(chunk) bool) {
+	for i := range q.chunks {
+		k := &q.chunks[i]
+		k.yields = k.yields || yields(*k)
+	}
+	heap.Init(&q.chunks)
+}
+
 type chunkHeap []chunk
 
 func (h chunkHeap) Len() int      { return len(h) }
@@ -104,6 +114,8 @@ func (h chunkHeap) Less(i, j int) bool {
 	switch {
 	case a.Need != b.Need:
 		return a.Need < b.Need
+	case a.yields != b.yields:
+		return b.yields
 	case a.Need > mesh.ForClient && a.queuedAt != b.queuedAt:
 		return a.queuedAt < b.queuedAt
 	}

@@ -32,6 +32,8 @@ type conn struct {
 	packets packets // at the last reading
 
 	toldDisplacedAt time.Duration
+	sentLabel       label
+	heardLabel      label // only for the goroutine that reads
 
 	wake    chan struct{}
 	mu      sync.Mutex // guards the rest

@@ -64,7 +64,7 @@ func TestAnyNumberOfSuspectBulkConnectionsMakeWay(t *testing.T) {
 func TestANodeHearsOfANewConnectionAndOfALargeMessageOnItsWay(t *testing.T) {
 	t.Parallel()
 	var reroutes, pieces atomic.Int64
-	a := startNode(t, Config{Self: "a/1", Rerouted: func(string) { reroutes.Add(1) }, Arriving: func(string, int) { pieces.Add(1) }})
+	a := startNode(t, Config{Self: "a/1", Rerouted: func(string) { reroutes.Add(1) }, Arriving: func(string, int, uint64) { pieces.Add(1) }})
 	b := startNode(t, Config{Self: "b/1"})
 	w := &network{nodes: []*node{a, b}, proxies: map[[2]*node]*proxy{}}
 	w.join(t, 0)

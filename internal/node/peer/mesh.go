@@ -51,8 +51,9 @@ type Config struct {
 	Changed func(Status)
 	// Rerouted, if set, hears that small messages to a node now take another connection, so that those on their way may be lost.
 	Rerouted func(name string)
-	// Arriving, if set, hears of each piece of a large message from a node, with the whole message's size. Both must be quick, and must not call the Mesh.
-	Arriving func(name string, bytes int)
+	// Arriving, if set, hears of each piece of a large message from a node, with the whole message's size, and what it answers if its sender has said.
+	// Both must be quick, and must not call the Mesh.
+	Arriving func(name string, bytes int, answers uint64)
 	// Lengthened, if set, hears that messages to a node have left a relay for its own link, which lags. It must be as quick.
 	Lengthened func(name string, roundTrip time.Duration)
 	// Undelivered, if set, hears on each tick how long the oldest large message to each node, of those for edits and votes, has been on its way. It must be quick.
@@ -88,6 +89,7 @@ type Mesh struct {
 	router         *routes.Router
 	listeners      map[Topic]*listener
 	redundantDials int
+	toldOfTwinsAt  time.Duration
 	closed         bool
 }
 
@@ -111,7 +113,7 @@ func New(config Config) (*Mesh, error) {
 		config.Rerouted = func(string) {}
 	}
 	if config.Arriving == nil {
-		config.Arriving = func(string, int) {}
+		config.Arriving = func(string, int, uint64) {}
 	}
 	if config.Undelivered == nil {
 		config.Undelivered = func(map[string]time.Duration) {}
@@ -214,6 +216,7 @@ func (m *Mesh) keepTime() {
 			l.maintainBulk(m.now())
 			l.maintainRedundantConns(m.now())
 		}
+		m.tellOfTwins(m.now())
 		ages := m.undelivered(m.now())
 		m.mu.Unlock()
 		m.config.Undelivered(ages)

@@ -24,6 +24,8 @@ const (
 	kindPiecesTaken               // answers each of those, in order
 	kindProbe                     // the sender's clock
 	kindProbeAnswer               // the same again
+	kindLabel                     // see label
+	kindTwins                     // see twinNews
 )
 
 var errGoodbye = errors.New("closed by the other end")
@@ -54,6 +56,8 @@ func (c *conn) handle(record []byte) error {
 		c.handleMessage(kind, r)
 	case kindChunk:
 		c.handleChunk(r)
+	case kindLabel:
+		c.heardLabel = readLabel(r)
 	case kindPieces:
 		c.handlePieces(r)
 	case kindGoodbye:
@@ -102,6 +106,8 @@ func (c *conn) handleControl(kind byte, r *wire.Reader) {
 		}
 	case kindPiecesTaken:
 		c.piecesTaken(m.now())
+	case kindTwins:
+		c.link.yieldToTwins(r)
 	case kindOpenBulk:
 		if l, count := m.links[r.Text()], int(r.Below(maxBulkConns+1)); l != nil {
 			l.openBulkConns(count, m.now())
