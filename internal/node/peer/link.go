@@ -106,6 +106,7 @@ func (l *link) attach(c *conn) {
 		l.redundantConns.ours = append(l.redundantConns.ours, c)
 	default:
 		l.redundantConns.theirs = append(l.redundantConns.theirs, c)
+		l.heedLosses(c, m.now())
 	}
 	m.running.Go(func() { c.writeAll(m.hello(l.name, c.purpose, c.Number())) })
 }

@@ -29,6 +29,7 @@ type losses struct {
 	clean      uint32 // packets since lostAt
 	lostAt     time.Duration
 	lossyUntil time.Duration
+	proven     bool // repeated messages have got through since it became lossy
 
 	quickest congestion.Least // of the round trips on the link's connections
 }

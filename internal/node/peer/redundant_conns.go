@@ -33,6 +33,7 @@ type redundantConn struct {
 	unanswered []time.Duration // when each was written
 	lastWrite  int             // counts the link's
 	answeredIn time.Duration
+	kept       []keptPiece // a control connection's last unanswered writes, while there is no redundant connection
 }
 
 // waited is the age of the oldest unanswered write.
@@ -62,18 +63,23 @@ func (l *link) bestRedundantConn(now time.Duration) *conn {
 	})
 }
 
-func (c *conn) sendPieces(record []byte, now time.Duration) {
-	if c.enqueue(record, nil) {
+func (c *conn) sendPieces(record []byte, now time.Duration) (sent bool) {
+	if sent = c.enqueue(record, nil); sent {
 		c.unanswered = append(c.unanswered, now)
 	}
+	return sent
 }
 
 func (c *conn) piecesTaken(now time.Duration) {
-	if len(c.unanswered) > 0 {
-		c.link.repeater.room.Answered(c.unanswered[0], now)
-		c.answeredIn, c.unanswered = c.waited(now), c.unanswered[1:]
-		c.link.redundantConns.answeredAt = now
+	if len(c.unanswered) == 0 {
+		return
 	}
+	if l := c.link; l.repeater.on.Load() { // Until then, lateness tells of the control connection and not of the line.
+		l.repeater.room.Answered(c.unanswered[0], now)
+		l.redundantConns.answeredAt, l.losses.proven = now, true
+	}
+	c.answeredIn, c.unanswered = c.waited(now), c.unanswered[1:]
+	c.kept = c.kept[max(0, len(c.kept)-len(c.unanswered)):]
 }
 
 // repetitionWorks keeps a link from being taken for cut whenever its control connection loses a packet twice.
@@ -90,6 +96,7 @@ func (l *link) maintainRedundantConns(now time.Duration) {
 			l.drop(c)
 		}
 	}
+	l.rememberLosses(now)
 	if l.noteLosses(now); l.pacing.pacesAll() {
 		l.losses.streak, l.losses.lossyUntil = 0, 0 // They are of our own making, and repeating would add to them.
 	}
@@ -107,17 +114,28 @@ func (l *link) maintainRedundantConns(now time.Duration) {
 	}
 	lossy := l.losses.lossy(now)
 	l.repeater.on.Store(lossy && working)
+	l.repeater.gathers.Store(lossy)
+	if lossy && working {
+		l.sendKept(now)
+	}
 	l.repeatLast(now)
-	if l.policy.Direct() && (lossy || l.losses.oneShort()) {
+	switch {
+	case lossy && !working && l.isHealing(now):
+		l.openRedundantConns(2*spareRedundantConns, now)
+	case l.policy.Direct() && (lossy || l.losses.oneShort()):
 		l.openRedundantConns(min(busy+spareRedundantConns, maxRedundantConns), now)
 	}
 }
 
 func (l *link) openRedundantConns(count int, now time.Duration) {
 	m, s, addr := l.mesh, &l.redundantConns, l.addr
+	var number uint64
+	if l.losses.proven {
+		number = knownLossy
+	}
 	for addr != "" && now >= s.nextDialAt && len(s.ours)+s.dialling < count && m.redundantDials < maxRedundantDials {
 		s.dialling++
 		m.redundantDials++
-		m.running.Go(func() { l.dial(addr, forRedundant, 0, closeAfter) })
+		m.running.Go(func() { l.dial(addr, forRedundant, number, closeAfter) })
 	}
 }

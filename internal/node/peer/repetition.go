@@ -29,7 +29,8 @@ const (
 
 // repeater is the sending side.
 type repeater struct {
-	on atomic.Bool
+	gathers atomic.Bool // messages into batches
+	on      atomic.Bool // and has redundant connections for them
 
 	lastID  uint64                       // starts at random, so as not to repeat the last process's
 	earlier [congestion.MostCopies]piece // to be sent again
@@ -56,6 +57,13 @@ func (p *piece) write(w *wire.Writer) {
 	}
 }
 
+// record is for a piece that goes alone.
+func (p *piece) record() []byte {
+	w := wire.Writer{kindPieces}
+	p.write(&w)
+	return w
+}
+
 func readPiece(r *wire.Reader) piece {
 	p := piece{id: r.Fixed64(), count: int(r.Below(maxPieces + 1))}
 	p.index, p.data = int(r.Below(uint64(p.count))), r.Bytes()
@@ -65,7 +73,7 @@ func readPiece(r *wire.Reader) piece {
 // repeatMessage reports whether a message is sent by repetition, in place of the control connection.
 func (l *link) repeatMessage(head, payload []byte) bool {
 	b := &l.repeater
-	if !b.on.Load() {
+	if !b.gathers.Load() {
 		return false
 	}
 	b.mu.Lock()
@@ -95,6 +103,10 @@ func (l *link) sendBatch(now time.Duration) {
 	for i, data := range parts {
 		b.lastID++
 		p := piece{b.lastID, i, len(parts), data}
+		if !b.on.Load() {
+			l.sendAndKeep(p, now)
+			continue
+		}
 		b.room.Sending()
 		l.warmWindow(p, now)
 		l.sendPiece(p, now)
@@ -106,9 +118,7 @@ func (l *link) sendBatch(now time.Duration) {
 func (l *link) warmWindow(p piece, now time.Duration) {
 	c := l.controlConn()
 	if c != nil && now-l.losses.lostAt > warmWindowAfter && c.waited(now) < 2*l.redundantConns.roundTrip && l.repeater.room.TakeCopy() {
-		record := wire.Writer{kindPieces}
-		p.write(&record)
-		c.sendPieces(record, now)
+		c.sendPieces(p.record(), now)
 	}
 }
 
