@@ -47,7 +47,7 @@ func (a *assembly) add(k chunk, now time.Duration) []byte {
 	p.have[k.index] = true
 	p.missing--
 	if k.mayHaveTwin() {
-		a.labelled[k.largeMessage] = progress{k.subject(), k.from, p.missing, now}
+		a.labelled[k.largeMessage] = progress{k.subject(), k.from, k.size, p.missing, now}
 	}
 	if p.missing > 0 {
 		return nil

@@ -25,14 +25,9 @@ const (
 type subject struct {
 	topic   Topic
 	answers uint64
-	size    int
 }
 
-func (k *chunk) subject() subject { return subject{k.topic, k.Answers, k.size} }
-
-func (s subject) isTwinOf(other subject) bool {
-	return s.topic == other.topic && s.answers == other.answers && max(s.size-other.size, other.size-s.size) <= twinsDifferBy
-}
+func (k *chunk) subject() subject { return subject{k.topic, k.Answers} }
 
 // mayHaveTwin is true of the large messages that edits and votes wait for. Copies of other things are asked of one site at a time.
 func (k *chunk) mayHaveTwin() bool {
@@ -59,26 +54,28 @@ func readLabel(r *wire.Reader) label { return label{r.Fixed64(), r.Fixed64()} }
 type progress struct {
 	subject
 	from    string
+	size    int
 	missing int // chunks
 	lastAt  time.Duration
 }
 
-// leads reports whether a message will be here before its twin. Of two, exactly one does.
-func (p progress) leads(twin progress) bool {
-	return cmp.Or(cmp.Compare(p.missing, twin.missing), cmp.Compare(p.from, twin.from)) < 0
-}
-
-// twinNews is the record for each node that is sending labelled messages, if others are bringing any sooner.
+// twinNews is a record for each node that is sending labelled messages. It lists those of other nodes that are furthest on in their subjects.
 func twinNews(arriving []progress) map[string]wire.Writer {
-	news := map[string]wire.Writer{}
-	for _, own := range arriving {
-		if own.missing == 0 || news[own.from] != nil {
-			continue
+	slices.SortFunc(arriving, func(a, b progress) int {
+		return cmp.Or(cmp.Compare(a.missing, b.missing), cmp.Compare(a.from, b.from))
+	})
+	leaders, sending := map[subject]progress{}, map[string]bool{}
+	for _, p := range slices.Backward(arriving) {
+		leaders[p.subject] = p
+		if p.missing > 0 {
+			sending[p.from] = true
 		}
+	}
+	news := map[string]wire.Writer{}
+	for name := range sending {
 		w := wire.Writer{kindTwins}
-		for _, p := range arriving {
-			isBeaten := func(twin progress) bool { return twin.isTwinOf(p.subject) && twin.leads(p) }
-			if p.from != own.from && !slices.ContainsFunc(arriving, isBeaten) {
+		for _, p := range leaders {
+			if p.from != name && len(w) < maxWrite {
 				w.Uint(uint64(p.topic))
 				w.Fixed64(p.answers)
 				w.Count(p.size)
@@ -86,7 +83,7 @@ func twinNews(arriving []progress) map[string]wire.Writer {
 			}
 		}
 		if len(w) > 1 {
-			news[own.from] = w
+			news[name] = w
 		}
 	}
 	return news
@@ -99,7 +96,7 @@ func (m *Mesh) tellOfTwins(now time.Duration) {
 	}
 	m.toldOfTwinsAt = now
 	for name, record := range twinNews(m.assembly.labelledSince(now - tellFor)) {
-		if l := m.links[name]; l != nil && l.controlConn() != nil && len(record) <= maxSmall {
+		if l := m.links[name]; l != nil && l.controlConn() != nil {
 			l.controlConn().enqueue(record, nil)
 		}
 	}
@@ -107,18 +104,31 @@ func (m *Mesh) tellOfTwins(now time.Duration) {
 
 // yieldToTwins acts on the other end's news. A message that only yields is still sent, since its twin's sender may fail.
 func (l *link) yieldToTwins(r *wire.Reader) {
-	for len(r.Rest()) > 0 {
-		twin, hasCome := subject{readTopic(r), r.Fixed64(), int(r.Below(MaxBulk + 1))}, r.Bool()
-		if r.Err() != nil {
-			return
-		}
-		isTwin := func(k chunk) bool {
-			return k.mayHaveTwin() && k.from == l.mesh.config.Self && k.to == l.name && twin.isTwinOf(k.subject())
-		}
-		if hasCome {
-			l.queue.deleteIf(isTwin)
+	coming, come := messageSizes{}, messageSizes{}
+	for len(r.Rest()) > 0 && r.Err() == nil {
+		about, size := subject{readTopic(r), r.Fixed64()}, int(r.Below(MaxBulk+1))
+		if r.Bool() {
+			come[about] = size
 		} else {
-			l.queue.putLast(isTwin)
+			coming[about] = size
 		}
 	}
+	twinIn := func(others messageSizes) func(chunk) bool {
+		return func(k chunk) bool { return k.from == l.mesh.config.Self && k.to == l.name && others.hasTwinOf(&k) }
+	}
+	if slices.ContainsFunc(l.queue.chunks, twinIn(come)) {
+		l.queue.deleteIf(twinIn(come))
+	}
+	l.queue.putLast(twinIn(coming))
+}
+
+// messageSizes describes other senders' messages.
+type messageSizes map[subject]int
+
+func (s messageSizes) hasTwinOf(k *chunk) bool {
+	if !k.mayHaveTwin() {
+		return false
+	}
+	size, found := s[k.subject()]
+	return found && max(size-k.size, k.size-size) <= twinsDifferBy
 }
