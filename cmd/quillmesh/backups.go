@@ -27,13 +27,15 @@ STORE is a folder, or https://ENDPOINT/BUCKET/PREFIX with its keys in $QUILLMESH
 
 // shipped opens a store of backups.
 type shipped struct {
-	key     backupKey
-	cluster string
+	key      backupKey
+	cluster  string
+	lineages []string
 }
 
 func (s *shipped) addFlags(command *cobra.Command) {
 	s.key.addFlag(command)
 	command.Flags().StringVar(&s.cluster, "cluster-id", "", "the cluster's `ID`, if the store has backups of several")
+	command.Flags().StringArrayVar(&s.lineages, "lineage", nil, "the `name` of the real cluster's, if a drill has shipped beside it: leave it out to have them listed")
 }
 
 func (s *shipped) open(ctx context.Context, place string) (from backup.Reader, catalog *backup.Catalog, err error) {
@@ -52,8 +54,10 @@ func (s *shipped) open(ctx context.Context, place string) (from backup.Reader, c
 	if from.Store, err = objects.Open(place, objects.KeysFromEnvironment()); err != nil {
 		return from, nil, err
 	}
-	catalog, err = backup.Load(ctx, from.Store, cluster)
-	return from, catalog, err
+	if catalog, err = backup.Load(ctx, from.Store, cluster); err != nil {
+		return from, nil, err
+	}
+	return from, catalog, catalog.Follow(s.lineages...)
 }
 
 const toTheMillisecond = "2006-01-02T15:04:05.000Z07:00"
@@ -94,6 +98,8 @@ func verifyBackupsCommand() *cobra.Command {
 				pieces, summary.Earliest.Format(toTheMillisecond), summary.Latest.Format(toTheMillisecond))
 			if age := began.Sub(summary.Latest); maxAge > 0 && age > maxAge {
 				return fmt.Errorf("the backup is %v old, which is over --max-age: read the nodes' logs", age.Round(time.Second))
+			} else if ahead := time.Until(summary.Latest); maxAge > 0 && ahead > maxAge {
+				return fmt.Errorf("the backup is dated %v from now, so its age is unknown: check the clocks", ahead.Round(time.Second))
 			}
 			return nil
 		},

@@ -61,7 +61,7 @@ The first plan tainted a run only at an erasure. But a shard that has moved away
 A copy that lingers without being full is dropped after an eighth of the retention. Hence the bound of 1 + 1/4 + 1/8.
 
 A site that is lost for good never renews. Its last copy expires once the other two have passed it, since a restore allows one blank site. The first form of that rule asked whether they covered the horizon, which can stop being true after the pieces are deleted. It now asks only what can never be undone.
-The horizon is counted back from a time that two sites have shipped. So one wrong clock deletes nothing, and nothing expires while backups fail.
+The horizon is counted back from a time that two sites have shipped. So nothing expires while backups fail.
 
 A key for each document, destroyed at its erasure, would reach the old pieces at once. But the stream would have to know which bytes are whose, and the keys would need a backup of their own.
 
@@ -70,6 +70,36 @@ A key for each document, destroyed at its erasure, would reach the old pieces at
 The store still has the time that a restore gave up. So each run names the last restore that its node's policy knew of, and a plan takes one branch.
 A branch counts once it has a copy of every part. Earlier copies are used only while fewer than two sites have shipped it whole, and then lose to it shard by shard.
 To take a branch only once two sites had it was simpler, but would have thrown away what one site had shipped since a disaster.
+
+## Drills (`backup-drill-1`)
+
+The first rule took the branch that reached furthest, and every run's erasures. A drill that outlasted a disaster won, and its erasures counted even when it lost.
+A cluster is stopped before it is restored. So two branches are **side by side** if the earlier shipped once the later one's disks were made, and then a person must choose.
+
+| | |
+| --- | --- |
+| of two side by side, take the earlier | Wrong after a real restore beside sites that nobody could stop, which looks just the same |
+| compare the times of their shipments | It misses a drill that waited for its original to fall silent, as restored disks do |
+| mark a drill with a flag | Whoever forgets to take out `[backup]` forgets that too |
+| **the date in the restore's ID, and what each run saw of the others as it began** | Chosen. The first finds a drill that waited, and works on stores of earlier builds. The second needs no clock, and also finds directories that were copied by hand |
+
+The question is asked whatever `--at` is, since later erasures are replayed. If the later branch is chosen, the earlier is its past up to the restore, and no further.
+The choice goes onto the restored disks, and from there into their runs. To write it to the store would let a drill's restore decide for everybody. For the same reason a branch's choice counts only while that branch has no rival.
+A site that ran through a restore, and then heard of it, says so in its next run, and is no rival. A branch that began while two sites of another went on expires nothing, and its alert fires.
+
+The test of a second restore demanded that the original be taken unasked. It now demands a refusal, and then the original.
+
+## Clocks that were ahead (`backup-clock-1`)
+
+Dates never go back within a run, so one wrong date stuck. Now a clock that is set back by over 10 s ends the run, and the age goes by running time.
+That alone would leave a run whose dates outrank all that follows. So the next run of its site writes `misdated` beside it, with the last date before its clock leapt.
+
+| | |
+| --- | --- |
+| void what is dated ahead | Three machines that boot in 1970 would void every backup |
+| **only lower what the run is said to reach** | Chosen. Its commits are still replayed if nothing is newer. It expires by the new date only if it is ahead by more than `keep`, and that date is not before the horizon |
+| count the horizon back from all three clocks | Nothing would expire once a site is lost |
+| **move the horizon no faster than a process runs** | Chosen. Any number of clocks may leap. After a stop of the whole cluster it catches up at an eighth, as far as all three clocks allow |
 
 ## One document
 
@@ -96,7 +126,7 @@ So p99 moves by 0.6 ms, and by 1.0 from the best run to the worst. The store too
 - After a crash a node ships all its shards again. While two sites do so, recent edits are in the backup at one site only.
 - One document needs all the commits of its node since the base, though only its own shard's rows.
 - Pieces are not signed, so whoever has the public key and can write to the store can forge a run.
-- A node whose clock was once far ahead keeps that time until its run ends, and its age is 0 meanwhile. The other two sites cover it. Two such clocks would expire the past early.
-- A drill that does ship, as from a site that began on empty disks, can be taken for the latest branch, and its erasures count.
+- A copy that is restored after its original's last shipment cannot be told from a real restore. One whose directories were copied by hand is found only if it ships at the same time, at two sites.
+- A run that is dated ahead is believed until some node of its site begins another. Three clocks that are ahead can expire backups early by an eighth of the time for which they are wrong.
 - An erasure that an override undid is still applied by a later restore, even if the document has since been put on hold.
 - Later revocations, walls and holds are in the store, but a restore to an earlier time does not replay them. The cluster closes, as before.

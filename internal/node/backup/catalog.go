@@ -25,6 +25,10 @@ type Catalog struct {
 	horizon int64 // earlier times have been given up
 	all     [partCount][]located
 	kept    [partCount][]located
+
+	until    map[string]int64 // the branches of the lineage that is followed, and how far each belongs to it
+	choice   choice
+	diverged error // nothing can be restored until a person has chosen
 }
 
 // located is a stretch whose end is filled in.
@@ -72,6 +76,7 @@ func Load(ctx context.Context, from objects.Store, cluster uint64) (*Catalog, er
 	for _, r := range c.runs {
 		for _, s := range r.Stretches {
 			s.To = r.last(s)
+			s.To.At = r.forExpiry(s.To.At)
 			c.all[s.Part] = append(c.all[s.Part], located{s, r})
 		}
 	}
@@ -80,6 +85,7 @@ func Load(ctx context.Context, from objects.Store, cluster uint64) (*Catalog, er
 		return nil, err
 	}
 	c.moveHorizon(horizon)
+	_ = c.Follow() // A plan reports it.
 	return c, nil
 }
 
@@ -130,7 +136,7 @@ func secondLatest(bySite map[string]int64) int64 {
 
 // floor is a run's first segment that is still needed, or 0 if the whole run has expired.
 func (c *Catalog) floor(r *run) uint64 {
-	floor, needed := max(r.End.Segment, 1), r.End.At >= c.horizon
+	floor, needed := max(r.End.Segment, 1), r.forExpiry(r.End.At) >= c.horizon
 	if r.Building != 0 && needed {
 		floor = r.Building
 	}
@@ -150,9 +156,11 @@ func (c *Catalog) floor(r *run) uint64 {
 // choose finds the stretch that takes a site's part nearest to a time, and of two such the one with less to replay.
 func (c *Catalog) choose(among branches, site string, p Part, at int64) (best located, found bool) {
 	for _, s := range c.kept[p] {
-		if !among.has(s.run) || s.run.Site != site || s.From.At > at {
+		until := c.until[s.run.Restore]
+		if !among.has(s.run) || s.run.Site != site || s.From.At > min(at, until) {
 			continue
 		}
+		s.To.At = min(s.run.believed(s.To.At), until)
 		if reach, bests := min(s.To.At, at), min(best.To.At, at); !found || reach > bests || reach == bests && s.Base.At > best.Base.At {
 			best, found = s, true
 		}

@@ -23,9 +23,10 @@ type cutter struct {
 	keep    time.Duration
 	packer  *packer
 	parts   [partCount]track
-	renewed uint64 // a base from before this segment is to be replaced
-	next    Part   // has the first turn at shipping rows
-	changed bool   // the index, in this segment
+	renewed uint64        // a base from before this segment is to be replaced
+	next    Part          // has the first turn at shipping rows
+	changed bool          // the index, in this segment
+	cutAt   time.Duration // the last, in running time
 }
 
 // track is a part whose commits are shipped, for the sake of a base that is whole or one that is being built.
@@ -45,8 +46,9 @@ type segment struct {
 	index    *object // nil if it has not changed
 	end      object
 	at       int64
-	commit   uint64 // the disk's last
-	current  Parts  // restorable to its end, or not this node's to ship
+	cutAt    time.Duration // in running time
+	commit   uint64        // the disk's last
+	current  Parts         // restorable to its end, or not this node's to ship
 	bytes    int
 	rows     int  // their bytes, before they were packed
 	moreRows bool // some part still needs them
@@ -56,7 +58,7 @@ type segment struct {
 
 func newCutter(source Source, config Config, r run) (*cutter, error) {
 	packer, err := newPacker(config.Recipients)
-	c := &cutter{run: r, source: source, keep: config.Keep, packer: packer, changed: true}
+	c := &cutter{run: r, source: source, keep: config.Keep, packer: packer, changed: true, cutAt: source.Tap.running()}
 	for _, s := range r.Stretches {
 		if s.To.Segment == 0 {
 			c.parts[s.Part] = track{whole: s.Base, fullAt: r.End.At}
@@ -65,7 +67,7 @@ func newCutter(source Source, config Config, r run) (*cutter, error) {
 	if r.End.Segment > 0 && slices.ContainsFunc(r.Stretches, c.isDropped) || r.Building != 0 {
 		c.Tainted = r.End.Segment
 	}
-	source.Tap.keepAfter(r.End.At)
+	source.Tap.dateFrom(r.End.At)
 	return c, err
 }
 
@@ -78,7 +80,7 @@ func newRun(source Source) run {
 	now := source.Tap.now()
 	restore, _ := source.LastRestore()
 	return run{
-		name:  fmt.Sprintf("%s%s-%016x", runPrefix, now.UTC().Format("20060102T150405"), rand.Uint64()),
+		name:  fmt.Sprintf("%s%s-%016x", runPrefix, now.UTC().Format(runDate), rand.Uint64()),
 		index: index{Cluster: source.Cluster(), Site: source.Site, Node: source.Node, Pool: source.Pool, Restore: restore, End: end{position: position{At: now.UnixMilli()}}},
 	}
 }
@@ -87,7 +89,10 @@ var errRestoredSince = errors.New("the cluster has been restored since this node
 
 // cut ends a segment, with about so many bytes of rows.
 func (c *cutter) cut(rows int) (*segment, error) {
-	before := c.source.Full()
+	if c.source.Tap.isSetBack() {
+		return nil, errClockSetBack
+	}
+	before, running := c.source.Full(), c.source.Tap.running()
 	got, view, commit := c.source.Tap.cut()
 	defer view.Close()
 	isFull, hosted := c.source.Full(), c.source.Hosted()
@@ -95,7 +100,11 @@ func (c *cutter) cut(rows int) (*segment, error) {
 		return nil, errRestoredSince
 	}
 	now := position{c.End.Segment + 1, got.at}
-	s := &segment{at: now.At, commit: commit}
+	s := &segment{at: now.At, cutAt: running, commit: commit}
+	if now.At-c.End.At > (running-c.cutAt).Milliseconds()+clockSlack {
+		c.Leaps, c.changed = append(c.Leaps, leap{c.End.At, now.At}), true
+	}
+	c.cutAt = running
 	h := header{Site: c.Site, At: now.At, Format: c.source.Format(), Previous: c.End.Hash}
 
 	erased := c.inspect(&got, now)

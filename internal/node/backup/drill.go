@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"log/slog"
 
@@ -9,14 +10,28 @@ import (
 )
 
 // A copy of a cluster that was restored for a drill has the cluster's ID and names. If it shipped to the same store, the next restore
-// would take its data and its erasures. So a restored disk ships nothing while the node that it stands for still does.
+// would need a person to choose between them. So a restored disk ships nothing while the node that it stands for still does.
 
-var keyRestored = []byte("b/restored")
+var keyRestored, keyChoice = []byte("b/restored"), []byte("b/lineage")
 
 // MarkRestored adds to a batch the note that a disk comes from a backup, of any kind.
 func MarkRestored(batch *kv.Batch) {
 	batch.Delete(keyStop)
 	batch.Set(keyRestored, []byte{1})
+}
+
+// keepChoice puts the lineage that a person chose on a restored disk, in place of any that its copy had.
+func keepChoice(to kv.Disk, made choice) error {
+	var batch kv.Batch
+	row, _ := json.Marshal(made)
+	batch.Set(keyChoice, row)
+	return to.Commit(batch)
+}
+
+func readChoice(from kv.Reader) (made choice, err error) {
+	row, err := from.Get(keyChoice)
+	_ = json.Unmarshal(row, &made) // Without it a person is asked again.
+	return made, err
 }
 
 // awaitOriginal returns once this node has no original that ships. The note stays until then, so a restart makes no difference.
@@ -46,7 +61,7 @@ func (s *Shipper) lastUnderOwnName(ctx context.Context) (last end, err error) {
 	err = s.persist(ctx, 0, func() error {
 		runs, err := loadRuns(ctx, s.config.Store)
 		for _, r := range runs {
-			if r.Cluster == s.source.Cluster() && r.Site == s.source.Site && r.Node == s.source.Node && r.End.At >= last.At {
+			if r.Cluster == s.source.Cluster() && r.Site == s.source.Site && r.Node == s.source.Node && r.misdated == nil && r.End.At >= last.At {
 				last = r.End
 			}
 		}

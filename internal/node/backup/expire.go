@@ -1,13 +1,17 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/backup/objects"
 )
 
@@ -19,8 +23,10 @@ var errRunLost = errors.New("the store has lost some of what this node shipped")
 // errAlone is how a folder shows that is not the same at every site, as when a shared one is not mounted.
 var errAlone = errors.New("no other site ships to this store, so it can neither restore the cluster nor expire: give all three the same one")
 
+var errMayBeADrill = errors.New("the cluster that this one was restored from has gone on shipping. If this is a drill, take [backup] out of its cluster file. If not, move the other's runs out of the store")
+
 // tend deletes what has expired, and looks whether the node's own run is still there. It returns that run's first segment that is kept.
-func tend(ctx context.Context, config Config, own run, now time.Time) (floor uint64, err error) {
+func tend(ctx context.Context, config Config, own run, clock *Tap, pace *pace) (floor uint64, err error) {
 	if found, err := loadRun(ctx, config.Store, own.name); found == nil && (err == nil || errors.Is(err, ErrDamaged)) {
 		return 0, errors.Join(errRunLost, err)
 	}
@@ -37,7 +43,14 @@ func tend(ctx context.Context, config Config, own run, now time.Time) (floor uin
 	if len(c.Sites()) == 1 {
 		return floor, errAlone
 	}
-	return floor, c.expire(ctx, config.Store, own.Cluster, now.UnixMilli(), config.Keep)
+	if c.mayBeADrill(own.Restore) {
+		return floor, errMayBeADrill
+	}
+	now := clock.now().UnixMilli()
+	if now < c.horizon {
+		return floor, errBeforeHorizon(c.horizon)
+	}
+	return floor, c.expire(ctx, config.Store, own.Cluster, c.nextHorizon(now, clock.running(), config.Keep, pace))
 }
 
 // checkBases looks for the oldest piece that a run goes on from. A bucket's own rule of expiry would take that one first.
@@ -58,13 +71,22 @@ func checkBases(ctx context.Context, in objects.Store, r *run) error {
 	return err
 }
 
-// expire counts back from a time that two sites have reached. So one wrong clock deletes nothing, and neither does a failure to ship.
-func (c *Catalog) expire(ctx context.Context, in objects.Store, cluster uint64, now int64, keep time.Duration) error {
+// nextHorizon counts back from a time that two sites have reached, so a failure to ship deletes nothing. The pace sees to wrong clocks.
+func (c *Catalog) nextHorizon(now int64, running, keep time.Duration, pace *pace) int64 {
 	latest := map[string]int64{}
 	for _, r := range c.runs {
-		latest[r.Site] = max(latest[r.Site], r.End.At)
+		latest[r.Site] = max(latest[r.Site], r.believed(r.End.At))
 	}
-	if horizon := min(now, secondLatest(latest)) - keep.Milliseconds(); horizon > c.horizon {
+	byAll := min(now, slices.Min(slices.Collect(maps.Values(latest)))) - keep.Milliseconds()
+	known := cmp.Or(c.horizon, byAll)
+	if len(latest) < mesh.Sites {
+		byAll = 0
+	}
+	return min(min(now, secondLatest(latest))-keep.Milliseconds(), pace.limit(known, byAll, running))
+}
+
+func (c *Catalog) expire(ctx context.Context, in objects.Store, cluster uint64, horizon int64) error {
+	if horizon > c.horizon {
 		if err := put(ctx, in, encodeRecord(horizonName(cluster), horizon)); err != nil {
 			return err
 		}
@@ -111,5 +133,8 @@ func deleteBefore(ctx context.Context, in objects.Store, run string, floor uint6
 	if err := in.Delete(ctx, endName(run)); err != nil {
 		return err
 	}
-	return in.Delete(ctx, indexName(run))
+	if err := in.Delete(ctx, indexName(run)); err != nil {
+		return err
+	}
+	return in.Delete(ctx, misdatedName(run))
 }

@@ -45,6 +45,12 @@ type index struct {
 	// Tainted is the last segment up to which pieces may hold erased words: it had an erasure, or the run stopped hearing of some part's.
 	Tainted uint64 `json:"tainted"`
 	End     end    `json:"end"`
+	// Saw is the last segments, as this run began, of its node's other runs and of those of other branches.
+	Saw    map[string]uint64 `json:"saw,omitempty"`
+	Choice choice            `json:"choice,omitzero"` // that its disk was restored with
+	// Left is the run that this one's process gave up on hearing of the restore. So that one was no rival.
+	Left  string `json:"left,omitempty"`
+	Leaps []leap `json:"leaps,omitempty"`
 }
 
 // Pool is how the cluster was founded, which a node must be told in order to run any of its shards.
@@ -67,6 +73,7 @@ func endName(run string) string   { return run + "/end" }
 type run struct {
 	name string
 	index
+	misdated *misdated // nil if its dates are believed
 }
 
 // last is where a stretch of the run ends, so far.
@@ -109,6 +116,9 @@ func loadRun(ctx context.Context, from objects.Store, name string) (*run, error)
 	}
 	if latest.Segment > r.End.Segment {
 		r.End = latest
+	}
+	if err := r.loadMisdated(ctx, from); err != nil {
+		return nil, err
 	}
 	return r, nil
 }

@@ -278,7 +278,7 @@ func TestAnErasureIsShippedThoughItsShardHasNoNewBaseYet(t *testing.T) {
 func TestANodeSaysThatNoOtherSiteSharesItsStore(t *testing.T) {
 	s := newWorld(t, time.Hour, 1<<20).sites[0]
 	s.ship(0)
-	if _, err := tend(t.Context(), s.config, s.cutter.run, timeOf(s.now.Load())); err != errAlone {
+	if _, err := tend(t.Context(), s.config, s.cutter.run, s.source.Tap, s.pace); err != errAlone {
 		t.Errorf("got %v", err)
 	}
 }

@@ -7,6 +7,7 @@
 //
 //	RUN/index                       which parts the run can restore, and for what times; plain
 //	RUN/end                         its last segment; plain
+//	RUN/misdated                    how far its dates can be believed, if its clock was ahead; plain
 //	RUN/pieces/GROUP/SEGMENT        commits; encrypted, like all pieces
 //	RUN/pieces/GROUP/SEGMENT.PART   rows
 //	RUN/pieces/GROUP/SEGMENT.erased the names of erased documents

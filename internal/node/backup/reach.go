@@ -20,6 +20,9 @@ func (b branches) has(r *run) bool { return b.from <= r.Restore && r.Restore <= 
 // reach is the instant, no later than the given one, to which the cluster can be restored, and says whose copies take it there.
 // Two sites have every part as it was then or later, and so one of them has each edit that had been acknowledged.
 func (c *Catalog) reach(at int64, parts Parts) (among branches, reach int64, err error) {
+	if c.diverged != nil {
+		return among, 0, c.diverged
+	}
 	if at < c.horizon {
 		return among, 0, fmt.Errorf("that time has expired: the earliest that is kept is %s", show(c.horizon))
 	}
@@ -31,16 +34,13 @@ func (c *Catalog) reach(at int64, parts Parts) (among branches, reach int64, err
 	return among, reach, err
 }
 
-// branchAt is the one whose copies of every part come nearest to a time. Of two that ran side by side, the later was a drill.
+// branchAt is the one whose copies of every part come nearest to a time.
 func (c *Catalog) branchAt(at int64, parts Parts) (best branches) {
-	ids, byOne, byTwo := map[string]bool{}, int64(-1), int64(-1)
-	for _, r := range c.runs {
-		ids[r.Restore] = true
-	}
-	for _, id := range slices.Sorted(maps.Keys(ids)) {
+	byOne, byTwo := int64(-1), int64(-1)
+	for _, id := range slices.Sorted(maps.Keys(c.until)) {
 		next := branches{id, id}
 		one, _ := c.reachAt(1, next, at, parts)
-		two, _ := c.reachAt(2, next, at, parts) // A site that nobody could stop may go on shipping what has been given up.
+		two, _ := c.reachAt(2, next, at, parts)
 		if one > byOne || two > byTwo {
 			best, byOne, byTwo = next, one, two
 		}

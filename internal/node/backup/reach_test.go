@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"errors"
 	"testing"
 	"time"
 )
@@ -54,7 +55,11 @@ func TestARestoreMixesNoShardsFromEitherSideOfAnEarlierOne(t *testing.T) {
 	at := timeOf(w.now.Load() - 1)
 	a.ship(0)
 	b.ship(0)
-	if _, disk, err := w.restore(a.name, at); err != nil || contentOf(t, disk, 0) != "text=since " {
+	a.ship(0)
+	if _, _, err := w.restore(a.name, at); !errors.Is(err, ErrDiverged) {
+		t.Errorf("a restore beside a drill gives %v", err)
+	}
+	if _, disk, err := w.restore(a.name, at, "t1"); err != nil || contentOf(t, disk, 0) != "text=since " {
 		t.Errorf("a drill is restored in place of its original: %v", err)
 	}
 	must(t, w.verify())

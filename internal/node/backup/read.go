@@ -102,14 +102,22 @@ func (s *readSegment) bearsOut(claim located) error {
 	return nil
 }
 
-// erased gives the names of all the documents that the store knows to be erased, at any time and any site.
+// erased gives the names of all the documents that the lineage has erased, at any time and any site.
 func (r Reader) erased(ctx context.Context, c *Catalog) (map[string]bool, error) {
 	all := map[string]bool{}
 	for _, run := range c.runs {
-		floor := c.floor(run)
+		floor, until := c.floor(run), c.until[run.Restore]
 		for _, n := range run.Erasures {
-			if floor == 0 || n < floor { // Every later base names them again.
+			if until == 0 || floor == 0 || n < floor { // Every later base names those that have expired again.
 				continue
+			}
+			if until < run.End.At {
+				s := &readSegment{number: n}
+				if err := r.fetch(ctx, run, s, func(Part, uint64) bool { return false }); err != nil {
+					return nil, err
+				} else if s.At > until {
+					break
+				}
 			}
 			content, _, err := r.piece(ctx, erasedName(run.name, n), nil)
 			if err != nil {

@@ -68,7 +68,7 @@ func (r Reader) Restore(ctx context.Context, plan *Plan, to Disk) error {
 	}
 	for _, run := range plan.catalog.runs {
 		if chosen := slices.DeleteFunc(slices.Clone(plan.chosen), func(s located) bool { return s.run != run }); len(chosen) > 0 {
-			if err := r.replay(ctx, chosen, plan.at, to); err != nil {
+			if err := r.replay(ctx, chosen, min(plan.at, plan.catalog.until[run.Restore]), to); err != nil {
 				return err
 			}
 		}
@@ -84,7 +84,7 @@ func (r Reader) Restore(ctx context.Context, plan *Plan, to Disk) error {
 			}
 		}
 	}
-	return nil
+	return keepChoice(to, plan.catalog.choice)
 }
 
 // replay makes the commits of some stretches of one run, up to a time.

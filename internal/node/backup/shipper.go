@@ -62,10 +62,13 @@ type Shipper struct {
 	onDisk   sync.Mutex // held while it uses the disk, which is closed once Stop has returned
 	stopped  bool
 
+	left string // the run that ended when the node heard of a restore
+
 	shippedBytes  atomic.Uint64
 	expiryFailing atomic.Bool
 	mu            sync.Mutex
-	currentAt     [partCount]int64
+	currentAt     [partCount]time.Duration // in running time
+	pace          pace
 }
 
 // Start ships until Stop.
@@ -74,7 +77,7 @@ func Start(config Config, source Source) *Shipper { return start(config, source,
 func start(config Config, source Source, every time.Duration) *Shipper {
 	s := &Shipper{config: config, source: source, every: every, stopping: make(chan struct{}), ended: make(chan struct{})}
 	for p := range s.currentAt {
-		s.currentAt[p] = source.Tap.now().UnixMilli()
+		s.currentAt[p] = source.Tap.running()
 	}
 	ctx, abort := context.WithCancel(context.Background())
 	s.abort = abort
@@ -135,7 +138,7 @@ func (s *Shipper) withDisk(use func() error) error {
 
 // Age is how far the store is behind this node, in the part where that is most.
 func (s *Shipper) Age() time.Duration {
-	hosted, now := s.source.Hosted(), s.source.Tap.now().UnixMilli()
+	hosted, now := s.source.Hosted(), s.source.Tap.running()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	oldest := now
@@ -144,7 +147,7 @@ func (s *Shipper) Age() time.Duration {
 			oldest = min(oldest, at)
 		}
 	}
-	return time.Duration(now-oldest) * time.Millisecond
+	return now - oldest
 }
 
 // ShippedBytes counts from the start.
@@ -192,17 +195,31 @@ func (s *Shipper) openRun(ctx context.Context, last stop) (r run, err error) {
 			return err
 		})
 	}
-	if earlier != nil && earlier.End.Segment == last.Segment && !s.mayHaveExpired(earlier.End.At) {
+	if earlier != nil && earlier.End.Segment == last.Segment && !s.mayHaveExpired(earlier.End.At) && earlier.End.At <= s.source.Tap.now().UnixMilli()+clockSlack {
 		return *earlier, nil
 	} else if err != nil {
 		return r, err
 	}
 	r = newRun(s.source)
-	err = s.persist(ctx, 0, func() error {
-		r.End.At = s.source.Tap.now().UnixMilli()
-		return begin(ctx, s.config.Store, r)
-	})
+	r.Left = s.left
+	if err := s.withDisk(func() (err error) { r.Choice, err = readChoice(s.source.Tap.disk); return err }); err != nil {
+		return r, err
+	}
+	err = s.persist(ctx, 0, func() error { return beginAmongOthers(ctx, s.config, s.source, &r) })
 	return r, err
+}
+
+// beginAmongOthers first notes what the store has, unless that is damaged, which must not keep a node from having backups.
+func beginAmongOthers(ctx context.Context, config Config, source Source, r *run) error {
+	c, err := Load(ctx, config.Store, r.Cluster)
+	if r.End.At = source.Tap.now().UnixMilli(); err == nil {
+		c.witness(r)
+		err = noteMisdated(ctx, config, c, *r)
+	}
+	if err != nil && !errors.Is(err, errNothing) && !errors.Is(err, ErrDamaged) {
+		return err
+	}
+	return begin(ctx, config.Store, *r)
 }
 
 func begin(ctx context.Context, to objects.Store, r run) error {
@@ -286,6 +303,9 @@ func (s *Shipper) shipRun(parent context.Context, last stop) error {
 		s.disown(parent, r)
 		return context.Cause(ctx)
 	} else if err != nil {
+		if errors.Is(err, errRestoredSince) {
+			s.left = r.name
+		}
 		return err
 	}
 	var batch kv.Batch
@@ -303,7 +323,7 @@ func (s *Shipper) disown(ctx context.Context, r run) {
 		if _, err := s.config.Store.Get(ctx, indexName(r.name)); !errors.Is(err, objects.ErrMissing) {
 			return err
 		}
-		return begin(ctx, s.config.Store, run{r.name, newRun(s.source).index})
+		return begin(ctx, s.config.Store, run{name: r.name, index: newRun(s.source).index})
 	})
 }
 
@@ -374,7 +394,7 @@ func (s *Shipper) noteShipped(sent *segment) {
 	defer s.mu.Unlock()
 	for p, current := range sent.current {
 		if current {
-			s.currentAt[p] = sent.at
+			s.currentAt[p] = sent.cutAt
 		}
 	}
 }
@@ -418,7 +438,7 @@ func (s *Shipper) keepExpiring(ctx context.Context, r run, p *pipe) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		floor, err := tend(ctx, s.config, r, s.source.Tap.now())
+		floor, err := tend(ctx, s.config, r, s.source.Tap, &s.pace)
 		if errors.Is(err, errRunLost) {
 			return err
 		}

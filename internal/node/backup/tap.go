@@ -14,6 +14,7 @@ import (
 type Tap struct {
 	disk    *store.Store
 	now     func() time.Time
+	running func() time.Duration // which no step of the clock changes
 	limit   int
 	bytes   atomic.Int64
 	filling chan struct{}
@@ -37,7 +38,8 @@ type commit struct {
 
 // NewTap must be called before the disk's first commit. It keeps up to so many bytes, and its Shipper as many again.
 func NewTap(disk *store.Store, limit int) *Tap {
-	t := &Tap{disk: disk, now: time.Now, limit: limit, filling: make(chan struct{}, 1)}
+	began := time.Now()
+	t := &Tap{disk: disk, now: time.Now, running: func() time.Duration { return time.Since(began) }, limit: limit, filling: make(chan struct{}, 1)}
 	disk.Follow(t.observe)
 	return t
 }
@@ -82,13 +84,20 @@ func (t *Tap) stamp() int64 {
 	return t.lastAt
 }
 
-func (t *Tap) keepAfter(at int64) {
+// dateFrom is called as a run begins or goes on. It forgets any date that the clock has since been set back from.
+func (t *Tap) dateFrom(at int64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.lastAt = max(t.lastAt, at)
+	t.lastAt = max(min(t.lastAt, t.now().UnixMilli()), at)
 	for i := range t.open.commits {
-		t.open.commits[i].at = max(t.open.commits[i].at, at)
+		t.open.commits[i].at = min(max(t.open.commits[i].at, at), t.lastAt)
 	}
+}
+
+func (t *Tap) isSetBack() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.lastAt > t.now().UnixMilli()+clockSlack
 }
 
 // cut takes the commits so far, once they are durable. The view shows the disk just after them, and number is the last one's.

@@ -78,7 +78,7 @@ func (r Reader) verifyAsItExpires(ctx context.Context, c *Catalog, of *run) (pie
 		return pieces, err
 	}
 	switch now := later.run(of.name); {
-	case now == nil && later.horizon > of.End.At:
+	case now == nil && later.horizon > of.forExpiry(of.End.At):
 		return 0, nil
 	case now != nil && later.floor(now) != c.floor(of):
 		return r.verifyAsItExpires(ctx, later, now)

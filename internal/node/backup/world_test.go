@@ -99,6 +99,9 @@ type site struct {
 	full      Parts
 	restored  string
 	cutter    *cutter
+	ahead     atomic.Int64 // its clock, in milliseconds
+	pace      *pace
+	choice    choice
 }
 
 const testCluster = 7
@@ -111,12 +114,16 @@ func newWorld(t *testing.T, keep time.Duration, limit int) *world {
 	w.config, w.reader = Config{w.store, []age.Recipient{key.Recipient()}, keep}, Reader{w.store, []age.Identity{key}}
 	w.now.Store(1_800_000_000_000)
 	for _, name := range []string{"a", "b", "c"} {
-		s := &site{world: w, name: name, dir: t.TempDir(), limit: limit, full: EveryPart()}
-		s.open()
-		t.Cleanup(func() { s.disk.Close() })
-		w.sites = append(w.sites, s)
+		w.sites = append(w.sites, w.newSite(name, limit))
 	}
 	return w
+}
+
+func (w *world) newSite(name string, limit int) *site {
+	s := &site{world: w, name: name, dir: w.TempDir(), limit: limit, full: EveryPart()}
+	s.open()
+	w.Cleanup(func() { s.disk.Close() })
+	return s
 }
 
 func (w *world) pass(d time.Duration) { w.now.Add(d.Milliseconds()) }
@@ -130,7 +137,9 @@ func (s *site) open() {
 	s.disk, err = store.Open(s.dir)
 	must(s, err)
 	tap := NewTap(s.disk, s.limit)
-	tap.now = func() time.Time { return timeOf(s.now.Load()) }
+	tap.now = func() time.Time { return timeOf(s.now.Load() + s.ahead.Load()) }
+	tap.running = func() time.Duration { return time.Duration(s.now.Load()) * time.Millisecond }
+	s.pace = new(pace)
 	s.cutter, s.source = nil, Source{
 		Tap: tap, Site: s.name, Node: s.name, Hosted: EveryPart, Full: func() Parts { return s.full },
 		LastRestore: func() (string, bool) { return s.restored, true },
@@ -143,7 +152,8 @@ func (s *site) ship(rows int) *segment {
 	var err error
 	if s.cutter == nil {
 		r := newRun(s.source)
-		must(s, begin(s.Context(), s.store, r))
+		r.Choice = s.choice
+		must(s, beginAmongOthers(s.Context(), s.config, s.source, &r))
 		s.cutter, err = newCutter(s.source, s.config, r)
 		must(s, err)
 	}
@@ -162,7 +172,7 @@ func (w *world) shipAll() {
 }
 
 func (s *site) tend() {
-	floor, err := tend(s.Context(), s.config, s.cutter.run, timeOf(s.now.Load()))
+	floor, err := tend(s.Context(), s.config, s.cutter.run, s.source.Tap, s.pace)
 	must(s, err)
 	s.cutter.forget(floor)
 }
@@ -194,8 +204,11 @@ type blankDisk struct{ *kvtest.Disk }
 
 func (blankDisk) RaiseFormat(wire.Format) error { return nil }
 
-func (w *world) restore(site string, at time.Time) (*Plan, kv.Disk, error) {
+func (w *world) restore(site string, at time.Time, lineages ...string) (*Plan, kv.Disk, error) {
 	c, err := Load(w.Context(), w.store, 0)
+	if err == nil && lineages != nil {
+		err = c.Follow(lineages...)
+	}
 	if err != nil {
 		return nil, nil, err
 	}
