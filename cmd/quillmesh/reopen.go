@@ -58,6 +58,6 @@ A copy of the audit log that was kept apart lists them. Then confirm it with "qu
 func printAccessGivenUp(out io.Writer, s node.Status) {
 	if g := s.AccessGivenUp; g.Shares+g.Lifts > 0 {
 		fmt.Fprintf(out, "Warning: the sites' copies were from different restores, so at least %d of the shares "+
-			"and %d of the liftings of walls were given up. Make again those that should stand.\n", g.Shares, g.Lifts)
+			"and %d of the liftings of walls were given up. The nodes' logs name them, as \"given up after a restore\". Make again those that should stand.\n", g.Shares, g.Lifts)
 	}
 }

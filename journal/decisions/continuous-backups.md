@@ -127,6 +127,7 @@ So p99 moves by 0.6 ms, and by 1.0 from the best run to the worst. The store too
 - One document needs all the commits of its node since the base, though only its own shard's rows.
 - Pieces are not signed, so whoever has the public key and can write to the store can forge a run.
 - A copy that is restored after its original's last shipment cannot be told from a real restore. One whose directories were copied by hand is found only if it ships at the same time, at two sites.
+- After a clock is set back, nobody knows which of its dates was right, so `--at` within that step can give a later state at that site. A clean stop passes for a leap, so the time that a restore says it has reached can be far too modest.
 - A run that is dated ahead is believed until some node of its site begins another. Three clocks that are ahead can expire backups early by an eighth of the time for which they are wrong.
 - An erasure that an override undid is still applied by a later restore, even if the document has since been put on hold.
 - Later revocations, walls and holds are in the store, but a restore to an earlier time does not replay them. The cluster closes, as before.

@@ -101,18 +101,18 @@ func TestClocksThatAreBehindExpireNothingEarly(t *testing.T) {
 		w := newWorld(t, time.Hour, 1<<20)
 		all := copyOf(w.sites)
 		all.says("early")
-		early := timeOf(w.now.Load())
+		right := all[0].cutter.name
 		w.live(5*time.Minute, all)
 		for _, ahead := range []time.Duration{-behind, 0} {
 			all.setClocks(ahead)
 			for _, s := range all {
 				s.open()
-				s.ship(0)
 			}
+			all.says("since")
 		}
-		all.says("since")
-		w.live(45*time.Minute, all)
-		w.wantText("early", early)
+		if w.live(45*time.Minute, all); w.catalog().run(right) == nil {
+			t.Errorf("clocks that were %v behind have expired a run", behind)
+		}
 	}
 }
 

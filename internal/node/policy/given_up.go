@@ -2,6 +2,7 @@ package policy
 
 import (
 	"encoding/json"
+	"log/slog"
 	"slices"
 )
 
@@ -76,10 +77,13 @@ func (l *List) countGivenUp(theirs []record) (finish func()) {
 		}
 		var dropped GivenUp
 		for _, r := range before {
-			if r.lifts {
+			// Only the log names them, since anyone may ask for the status.
+			if rule := r.change(); r.lifts {
 				dropped.Lifts++
+				slog.Warn("given up after a restore: the lifting of a wall", "id", rule.ID, "docs", rule.Docs, "names", rule.Names, "groups", rule.Groups)
 			} else {
 				dropped.Shares++
+				slog.Warn("given up after a restore: a share", "id", rule.ID, "doc", rule.Doc, "role", rule.Role, "names", rule.Names, "groups", rule.Groups)
 			}
 		}
 		l.givenUp = givenUpNote{dropped.max(earlier), l.UnconfirmedRestores()}

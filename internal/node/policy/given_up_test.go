@@ -1,7 +1,11 @@
 package policy
 
 import (
+	"io"
+	"log"
 	"math/rand/v2"
+	"regexp"
+	"strings"
 	"testing"
 	"time"
 )
@@ -18,7 +22,10 @@ func (n *network) wantGivenUp(want GivenUp, names []string) {
 
 // Two sites get copies from before an earlier restore. The third's is from after it, and has one more share and lift.
 func TestEveryNodeTellsWhatMixedBackupsGaveUpUntilTheClusterIsReopened(t *testing.T) {
+	defer log.SetOutput(log.Writer())
 	for _, names := range [][]string{three, six} {
+		var logged strings.Builder
+		log.SetOutput(&logged)
 		run(t, names, func(n *network) {
 			random := rand.New(rand.NewPCG(1, 0))
 			for _, walled := range []string{"ann", "bob"} {
@@ -50,6 +57,12 @@ func TestEveryNodeTellsWhatMixedBackupsGaveUpUntilTheClusterIsReopened(t *testin
 			n.restoreAll(names, n.disks["c1"].backup(), false)
 			n.wantGivenUp(GivenUp{}, names)
 		})
+		log.SetOutput(io.Discard)
+		for named, want := range map[string]bool{"a share.*guest-2": true, "the lifting.*bob": true, ".*guest-1": false, ".*ann": false} {
+			if regexp.MustCompile("given up after a restore: "+named).MatchString(logged.String()) != want {
+				t.Errorf("the logs name %s: %v", named, !want)
+			}
+		}
 	}
 }
 
