@@ -71,6 +71,25 @@ On one machine, `braid_test.go` stalls a trunk and two strands in a proxy, as a 
   We had measured only steady loss. A hint came from late edits under Firm.
 - **A very late copy could make a batch out of a fragment**, so that bytes of a client's text would be read as messages. A second reader found it (2a82698).
 
+## Healing while packets are lost
+
+At 5% a healed site took far longer than on clean lines. A trace showed the link up after 0.7 s, but repeating only after 1.9 s. All that was sent between, which is the catching up, waited on one connection.
+Now (`peer/lossy_heal.go`) a link that has repeated stays lossy through a cut, and says so to a process that has just started. It dials 32 redundant connections beside the control connection.
+Until one works, its messages go on the control connection as pieces, and those that are unanswered then are sent again. The receiver already uses only a piece's first copy, so earlier releases need no change.
+
+Seconds until the healed site had acknowledged an edit in each of 18 documents. Old and new ran side by side, on crowded cores. The three changes were not timed apart.
+
+| | 5579637ab | now |
+| --- | --- | --- |
+| clean lines, c cut for 8 s | 1.8, 1.8, 1.8 | 2.0, 1.7, 1.5 |
+| 5% lost, b switched on after 22 s | 3.9, 5.5, 5.6 | 3.0, 2.8, 2.5 |
+| 5% lost, c cut for 10 s | over 8, over 8, 7.9 | 4.6, 4.2, 4.8 |
+
+Five more runs of the new code, with b off for 10 or 12 s, took 2.1 to 3.3 s for b and 2.9 to 6.6 s for c. Two of the old, when the cores were less crowded, took 3.2 and 3.9, and 3.3 and 3.7. So the gain shows only side by side, and **3 s is still missed.**
+A cut of 10 s ends just as the others drop the site, so it must also rejoin. We guessed that each step of that lacked copies, since the first connections are all busy.
+[Dialling 64, and sending copies on busy ones](links-loss-heal.patch), gained nothing: 4.9, 2.4 and 4.7 s for c, beside 6.6, 2.9 and 3.6.
+Untraced: late dials replace the control connection several times after a heal, and each time the core asks again for what may be lost.
+
 ## Limits
 
 - **The onset.** It takes one to two seconds to see the loss and dial, and what is already on the trunk stays there. When 1% began at once, staleness reached 0.58 s. When 5% did, northmoor was stale in 3 of 4 clusters,

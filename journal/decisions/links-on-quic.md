@@ -49,12 +49,34 @@ A busy processor also makes answers late. That costs only copies, and so is less
 
 **The last row is often worse:** five of seven runs took 27 to 35 s or more, and two took 18. With either mend alone, four runs took 17 to 20.
 The line is full in every run. In the quick ones the flood made the link lag, so ordinary messages went round by the third site, and the pastes had the line to themselves. In the slow ones it did not lag, and they shared it.
-Other documents fared better in those: guarded edits waited at most 1.7 s, against up to 3.6. Untried: go round by the third site whenever a paste has waited for some seconds.
+Other documents fared better in those: guarded edits waited at most 1.7 s, against up to 3.6. [That has since been traced and mended](#two-lines-for-one-backlog).
 
 After a heal, the site that had missed 6 MB was fresh in about 3.5 s, and not 3. Its window doubles from 24 KB.
+
+## Two lines for one backlog
+
+We had guessed that the slow runs were those in which ordinary messages shared the line. A log of every large message showed two other causes.
+
+1. **One line stood idle.** c knew a payload only by its size. The six pastes were of one size, so each seemed to be arriving from a, and b was never asked. If a's line had also jammed, it was paced at about 370 KB/s, which makes 32 s.
+2. **Or it was wasted.** If b was asked, it sent all six too, in much the same order. c got every paste twice, and b's line was full for 40 s.
+
+Now a label ahead of the chunks says what a message answers, so c asks b for the pastes that only wait. And c tells each sender which messages the other is bringing, which it then sends last, and which have come, which it drops (`peer/twins.go`).
+An earlier release ignores both records. Nothing depends on the news: a message that yields is still sent if its twin fails. The law is tested on seeded work: two lines take no longer than their rates allow, but for the last message.
+
+Seconds without writes after b is back, so add 3 for row K. Three or four clusters shared three cores, and other work crowded those.
+
+| the pastes were acknowledged in | 5579637ab | now |
+| --- | --- | --- |
+| about 2 s | 17.5, 17.8, 19.2, 19.6, 20.0; jammed: 28.1, 31.8 | 14.6, 14.8, 15.6 |
+| 3 to 11 s, on starved cores | 14.1, 14.4, 16.7, 17.7 | 1.5, 12.2, 12.3, 13.0, 13.9, 15.6, 16.6; jammed: 9.6, 17.7, 19.2 |
+
+The second row says little, since part of the bytes crossed before the reboot. It has the only jammed runs of the new code. The two changes were not timed apart.
+Both lines are still wasted on the last message. Not built: relaying a's chunks through b, which would also help where b lacks them, but a relay cannot push back.
 
 ## Still open
 
 - `lines-1`: entries of under 256 KB share the control connection. Sending them beside it would reorder them, and the core then fetches what is only late. It knows of that only from `replication.BulkBytes` on, so both must change together.
 - `K33`: repetition begins after the third loss. Beginning sooner once braided every link under Firm.
+- On 4 Mbit/s with 3% lost, and starved cores, a site was once stale for 1.9 s, which fails that script. The trace shows two links ceasing to count as lossy while the loss went on (`lossy-lapse-1`). A second run, beside 5579637ab, passed as that did.
+  By reading, losses are not counted while round trips are long, so the 20 s ran out. Untried: let such losses prolong repetition, though not begin it.
 - `lines-4` is about clients' connections, and was not touched.

@@ -20,11 +20,11 @@ An independent rig runs a secure cluster on real packets, with links of 40, 80 a
 | I. One disk hangs | the same | 0.5; guarded 1.1, and 1.3 at that site, at worst | 8 at that site | 0.5; guarded 0.9, and 1.4 at that site, at worst |
 | J. One disk takes 1 s a sync as c is lost | up to 38 | over 25, 23, over 25 | for good | 5.0, 5.0, 4.9 |
 | J. One disk hangs as c is lost | | until it works | | 6.5, 6.9, and once until it worked |
-| K. c is 12 MB behind at 5 Mbit/s, and b reboots in 3 s | 22 | **35, 35,** 23: **worse** | not run | not run |
+| K. c is 12 MB behind at 5 Mbit/s, and b reboots in 3 s | 22 | 35, 35, 23; since mended: 18, 18, 19, and 22 at worst | not run | not run |
 | L. One-way loss on one or two links | guarded 2 | 0.5; guarded 1.9 at worst | the same | 0.5; guarded 1.9 at worst |
 | M. 1 to 5% loss, on wide lines | none | 0.7 at worst | none | 0.5 at worst |
 
-Row K counts the reboot. It became worse [with the mends of the links](../decisions/links-on-quic.md#what-it-costs). Row F's difference is within what crowded cores do, and was not traced.
+Row K counts the reboot. It became worse [with the mends of the links](../decisions/links-on-quic.md#what-it-costs), until [two sites shared out the pastes](../decisions/links-on-quic.md#two-lines-for-one-backlog). Row F's difference is within what crowded cores do, and was not traced.
 Row J with one node was timed in parts of 20 and 25 s, so it cannot be told from 38.
 
 ## Against the aims
@@ -34,6 +34,7 @@ It is missed where syncs slow from 0.2 to 1 s: guarded edits took 2.1 to 2.6 s i
 
 **Every site is fresh within 3 s of a heal.** We timed the healed site's first edit in every document. After one-way loss that took 1.5 to 2.7 s.
 A site that was switched on again took 2.0 to 2.7 s, and once 4.2. Under 5% loss it took 2.6 to 4.9 s, which is a miss.
+[A later mend](../decisions/links-loss.md#healing-while-packets-are-lost) made that 2.1 to 3.3 s for a site that is switched on, and 2.9 to 6.6 s for one that was cut off for 10 s. It is still a miss.
 
 ## The five scripts of the first check
 

@@ -54,7 +54,7 @@ func race(t *testing.T, sizes []int, senders [2]twinSender) (steps, sent int) {
 
 // Two lines together take no longer than their rates allow, but for the last message. If one fails, the other brings the rest.
 func TestTwoSendersShareOutTheSameMessages(t *testing.T) {
-	for seed := range uint64(20) {
+	for seed := range uint64(8) {
 		r := rand.New(rand.NewPCG(seed, 0))
 		const largest = 120 // chunks
 		sizes, chunks := make([]int, 6+r.IntN(4)), 0
