@@ -135,17 +135,21 @@ func nameOfCA(ca []byte) []string {
 // AtEachNode gives a client for each node, for sharing out much work. Each tries its own node first, and then those after it.
 // They use this client's connections, and have writers of their own. None includes another's changes in its reads.
 func (c *Client) AtEachNode() (clients []*Client) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	var urls []string
-	for _, n := range c.nodes {
-		urls = append(urls, n.url)
-	}
+	urls := c.urls()
 	for i := range urls {
 		one, _ := New(Config{URLs: slices.Concat(urls[i:], urls[:i]), Credential: c.credential, Patience: c.patience, HTTP: c.http}) // These have passed once.
 		clients = append(clients, one)
 	}
 	return clients
+}
+
+func (c *Client) urls() (urls []string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, n := range c.nodes {
+		urls = append(urls, n.url)
+	}
+	return urls
 }
 
 // Close drops idle connections. Calls in progress go on.

@@ -28,7 +28,8 @@ const (
 	Unsettled      = "unsettled"
 	NotAReply      = "not_a_reply"
 	WordsChanged   = "outdated"
-	Changed        = "changed" // it is no longer as it was read: for a setting, see ETag
+	FormatOff      = "format_off" // it needs an upgrade that is not finished
+	Changed        = "changed"    // it is no longer as it was read: for a setting, see ETag
 )
 
 // Error is a node's refusal.
@@ -42,6 +43,8 @@ type Error struct {
 	// Uncertain is true when an earlier attempt at this request got no clear answer, and so may yet
 	// take effect. Send it again under the same ID, rather than redoing it under a new one.
 	Uncertain bool `json:"-"`
+
+	isTooOld bool `json:"-"` // the node, for this request
 }
 
 func (e *Error) Error() string {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -72,6 +73,11 @@ func (c *Client) retryCounting(ctx context.Context, doc string, count *int, atte
 		node := c.pickFor(doc)
 		err := attempt(node)
 		tries := *count
+		if isTooOld(err) {
+			var unclear error
+			unclear, err = c.atNewerNode(node, err, attempt)
+			last = cmp.Or(unclear, last)
+		}
 		if refusal := final(err); refusal != nil {
 			refusal.Uncertain = last != nil
 			return err
@@ -182,7 +188,7 @@ func (c *Client) open(ctx context.Context, node string, r request) (*body, error
 	if response.StatusCode >= 300 {
 		defer b.Close()
 		response.Body = b // so that this wait is bounded too
-		return nil, fmt.Errorf("%s: %w", node, readError(response))
+		return nil, fmt.Errorf("%s: %w", node, readError(response).explainIfTooOld(request.URL.Path))
 	}
 	c.lookout.Heard(node)
 	return b, nil
@@ -210,7 +216,7 @@ func (c *Client) build(node string, r request) (*http.Request, error) {
 			return nil, err
 		}
 	}
-	request, err := http.NewRequest(r.method, node+r.path, &content)
+	request, err := http.NewRequest(r.method, node+r.pathToSend(content.Bytes()), &content)
 	if err != nil {
 		return nil, err
 	}

@@ -32,14 +32,33 @@ A download that fails is broken off, and in HTTP/1.0, which nginx speaks to a no
 An archive has an end of its own. Lines have none, so `end_mark=true` ends them with a random word that a header announces.
 ## Dots, at the node
 
-The DEL protects only our own clients. A node cannot tell a path that a proxy has resolved from one that was meant, so all that it can do is to keep such IDs from being made.
+The DEL protects only our own clients. A node cannot tell a path that a proxy has resolved from one that was meant, so it keeps such IDs from being made where it may.
 With security on, a new comment, reply or reservation whose ID has a step `.` or `..` gets 400. Those are what others send `DELETE` to, and the only way to an erasure.
 The host decides, after it has looked for the ID, so the retry of one that 0.3 made still gets its 200. IDs that the product derives have no slash of their own.
 
 | not chosen | why |
 | --- | --- |
-| the same for suggestions and turns | The API promises that an edit's ID, and a turn's, may be any printable ASCII. What is left is [a known issue](../../docs/known-issues/proxy-dots-1.md). |
+| the same for suggestions and turns | The API promises that an edit's ID, and a turn's, may be any printable ASCII. They have [aliases](#aliases). |
 | the same under `--insecure` | Anyone can erase there without a trick, and a conformance test has the comment `//x/../yc`. |
 | refusing at the front | A retry across an upgrade would be told that it was never applied. |
-| listing such IDs with the DEL in them | It would cover stored ones too, but the listed ID would not be the one that was sent. |
+| listing such IDs with the DEL in them | At first, since the listed ID would not be the one that was sent. See below. |
 | `If-Match` on every erasure | The API promises 204 without it. |
+
+## Aliases
+
+That left `proxy-dots-1`: a plain program that listed someone's suggestion `ann/../ann/1` and rejected it, rejected `ann/1`. nginx also merges slashes, so `ann//1` did the same, which nobody had noticed.
+A program gets other people's IDs from the node. So the lists of suggestions, comments, turns, holds and history, a clause, and `which-turn` give such an ID with a DEL before each step that is empty or dots. Routes, `reply_to` and a turn's cursor take that for the ID.
+The law, tested on random IDs: cleaning a path leaves an alias as it is, an alias names only its ID, and an ID that cleaning leaves alone is its own alias. Nothing is stored, so it covers the IDs of every earlier release.
+
+| who is given the alias | why |
+| --- | --- |
+| with security, everyone but the ID's owner | A program must find its own IDs as it sent them. The rule needs no knowledge of the proxy. |
+| without, whoever comes through a proxy that shows | The API promises that a suggestion has its edit's ID, and a conformance test lists `//x/../y`. The signs are `public_url`, `trusted_proxies`, HTTP/1.0 and the usual headers. |
+
+Refusing such IDs in every mode lost again: it breaks the API, and misses those that are stored.
+
+### What is left
+
+`proxy-dots-2`. The request that reaches a node is, byte for byte, one that was meant for the other path. So a node can only choose what it hands out.
+It does not hand out an ID that the program chose itself. A watch, a conflict's rivals and the ledger name edits as they were sent, since no route takes an edit that is applied.
+Under `--insecure`, a proxy that leaves no trace cannot be told from a direct client, who is owed the ID as it was sent. There the maker of the ID could have erased the document herself.

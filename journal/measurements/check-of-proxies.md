@@ -7,8 +7,8 @@ It used real nodes, nginx 1.22 and Chromium. Foreign pages were played by sendin
 | | |
 | --- | --- |
 | An editor could make a comment, and an agent a hold, whose deletion by an unguarded program erased a document. | Mended at the node: see [the decision](../decisions/proxies.md#dots-at-the-node). |
-| The same dots in a turn's ID fetch another document's file. | The API allows such IDs. It stays in `proxy-dots-1`. |
-| A node of 0.3 ignores `matter`, `month`, `needs` and `mentions`, and today's command prints its answer as the one that was asked for. | Listed as `early-clients`. |
+| The same dots in a turn's ID fetch another document's file. | The API allows such IDs. Mended by [aliases](../decisions/proxies.md#aliases). |
+| A node of 0.3 ignores `matter`, `month`, `needs` and `mentions`, and today's command prints its answer as the one that was asked for. | [Mended](../bugs/0.4/silent-answers.md). |
 | A node of 0.3 does not drop the DEL. It refuses such a comment's ID, and answers 204 to the release of such a hold, which stays until it lapses. | Left: it takes an ID with dots, and the handle works. |
 | Under `--insecure`, a proxy that replaces the `Host` hides a foreign name from the node, so a page that has rebound its name can read. Its writes are refused. | A node cannot see it. `deploy/nginx.conf` passes the `Host` on. |
 | Sign-on from a proxy that is no `public_url` was refused without naming that setting. | Mended. Sign-on through a balancer for all three sites now has a test. |

@@ -53,25 +53,32 @@ func script(t *testing.T, lacks, interpreter, file string) driver {
 }
 
 func typeScript(t *testing.T) driver {
+	const lacks = `restoreEdit restoreVersion readClause outline passages reserve release search readStructure styles printout deleteVersion nameVersion`
+	return typeScriptFile(t, lacks, "operations.ts")
+}
+
+func typeScriptFile(t *testing.T, lacks, file string) driver {
 	bundler, bundle := root+"/web/node_modules/.bin/esbuild", filepath.Join(t.TempDir(), "operations.mjs")
 	if _, err := os.Stat(bundler); err != nil {
 		t.Skip(`the page's tools are not installed: "make test" installs them`)
 	}
-	if err := outcomeOf(exec.Command(bundler, root+"/web/test/operations.ts", "--bundle", "--platform=node", "--format=esm", "--outfile="+bundle)); err != nil {
+	if err := outcomeOf(exec.Command(bundler, root+"/web/test/"+file, "--bundle", "--platform=node", "--format=esm", "--outfile="+bundle)); err != nil {
 		t.Fatal(err)
 	}
-	const lacks = `restoreEdit restoreVersion readClause outline passages reserve release search readStructure styles printout deleteVersion nameVersion`
 	return script(t, lacks, "node", bundle)
 }
 
 func python(t *testing.T) driver {
+	return pythonFile(t, notForAgents+"amendComment deleteComment", "operations.py")
+}
+
+func pythonFile(t *testing.T, lacks, file string) driver {
 	if _, err := os.Stat(root + "/.bin/python/installed"); err != nil {
 		t.Skip(`Python's tools are not installed: "make test" installs them`)
 	}
 	t.Setenv("PYTHONPATH", root+"/clients/python/src")
 	t.Setenv("PYTHONDONTWRITEBYTECODE", "1")
-	const lacks = notForAgents + "amendComment deleteComment"
-	return script(t, lacks, root+"/.bin/python/bin/python", root+"/clients/python/tests/operations.py")
+	return script(t, lacks, root+"/.bin/python/bin/python", root+"/clients/python/tests/"+file)
 }
 
 var commands = map[string]string{

@@ -133,6 +133,7 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if !s.admitBrowser(w, r) {
 		return
 	}
+	dropRelease(r.URL)
 	shieldID(r.URL)
 	if !isClean(r.URL.EscapedPath()) {
 		refuse(w, errUncleanPath)

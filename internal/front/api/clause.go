@@ -61,5 +61,5 @@ func (s *server) clause(c *call) error {
 		return err
 	}
 	found.Of.Staleness = time.Since(found.Of.AsOf) // It has aged while the lists were made.
-	return c.replyWithPage(clauseAnswer{c.stateOf(found.Of), found.Found, suggestions.List, comments.List, suggestions.More || comments.More})
+	return s.replyWithIDs(c, clauseAnswer{c.stateOf(found.Of), found.Found, suggestions.List, comments.List, suggestions.More || comments.More})
 }

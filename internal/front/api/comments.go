@@ -49,7 +49,7 @@ func (s *server) comment(c *call) error {
 
 func (c *call) checkedComment(r commentRequest) (reviews.Comment, error) {
 	author, err := c.who.writer(r.ID, r.Author)
-	comment := reviews.Comment{Doc: c.doc, ID: r.ID, Author: author, Text: r.Text, ReplyTo: r.ReplyTo, External: r.External, Mentions: r.Mentions}
+	comment := reviews.Comment{Doc: c.doc, ID: r.ID, Author: author, Text: r.Text, ReplyTo: idOfAlias(r.ReplyTo), External: r.External, Mentions: r.Mentions}
 	comment.IsPathlike = c.who.couldMisleadWith(r.ID)
 	if err = cmp.Or(err, checkMentions(r.Mentions)); err != nil {
 		return comment, err
@@ -193,5 +193,5 @@ func (s *server) comments(c *call) error {
 	if err != nil {
 		return err
 	}
-	return c.replyWithPage(commentsAnswer{c.pageOf(listing, found.ReviewPage, len(found.List)), found.List})
+	return s.replyWithIDs(c, commentsAnswer{c.pageOf(listing, found.ReviewPage, len(found.List)), found.List})
 }

@@ -57,7 +57,7 @@ func (s *server) handler(route route) http.HandlerFunc {
 		defer c.leave()
 		c.who.connection = connectionOf(c.r)
 		if hasID {
-			withID.dropDotGuards(c.r)
+			c.r.SetPathValue(withID.wildcard, idOfAlias(c.r.PathValue(withID.wildcard)))
 		}
 		if hasDoc {
 			c.doc = c.r.PathValue("doc")

@@ -61,7 +61,7 @@ func (s *server) history(c *call) error {
 	}
 	page := c.pageOf(reviews.ReviewListing{}, found.ReviewPage, 0)
 	page.Next = found.Next
-	return c.replyWithPage(historyAnswer{page, found.Entries})
+	return s.replyWithIDs(c, historyAnswer{page, found.Entries})
 }
 
 // markFilesNames is for tracked changes that were decided without the mark: see review.FromFile.

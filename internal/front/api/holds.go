@@ -149,7 +149,7 @@ func (s *server) holds(c *call) error {
 	for _, h := range page.Holds {
 		answer.Holds = append(answer.Holds, listedHold{h.Doc, h.ID, h.Holder.Name, h.Holder.Credential, h.Handle, h.Tokens, h.Expires.UTC(), h.Day.UTC(), h.Model})
 	}
-	return c.reply(answer)
+	return s.replyWithIDs(c, answer)
 }
 
 // visibleHolds asks again without the documents that a matter hides. To leave out their rows is not enough, since a page's cursor names its last.

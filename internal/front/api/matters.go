@@ -182,11 +182,32 @@ func (s *server) setMatter(c *call) error {
 	if err := s.requireMatters(); err != nil {
 		return err
 	}
-	outcome, err := c.changePolicySetting(access.Setting{Key: access.Key{Kind: access.OfMatter, Name: id}, Matter: m})
-	if err != nil {
-		return err
+	read := func() (string, []string, error) { return s.restrictionsOf(c, id) }
+	return c.replaceSetting(replacement{b.bytes, matterAnswer{}, read, func(fence admin.Fence) error {
+		outcome, err := c.offerSetting(access.Setting{Key: access.Key{Kind: access.OfMatter, Name: id}, Matter: m}, fence)
+		if err != nil {
+			return err
+		}
+		return c.replyWaiting(outcome)
+	}})
+}
+
+// restrictionsOf names the fields that would widen who can read a matter, or which providers it may call, if they were left out.
+func (s *server) restrictionsOf(c *call, id string) (version string, fields []string, _ error) {
+	if err := s.awaitCurrentPolicy(c); err != nil {
+		return "", nil, err
 	}
-	return c.replyWaiting(outcome)
+	m, err := s.policy.Matter(id)
+	if m == nil {
+		return latest.Changes{}.Version(), nil, err
+	}
+	if m.Restricted {
+		fields = append(fields, "restricted")
+	}
+	if m.Providers != nil {
+		fields = append(fields, "providers")
+	}
+	return m.Version, fields, err
 }
 
 func checkProviders(names []string) error {
@@ -216,6 +237,10 @@ func (c *call) changePolicySetting(setting access.Setting) (admin.PolicyOutcome,
 	if err != nil {
 		return admin.PolicyOutcome{}, err
 	}
+	return c.offerSetting(setting, fence)
+}
+
+func (c *call) offerSetting(setting access.Setting, fence admin.Fence) (admin.PolicyOutcome, error) {
 	request := policy.Request{Setting: &setting, Fence: policy.Fence{Key: fence.Key, IfMatch: fence.IfMatch}}
 	return admin.ChangeRuleOp.Do(&c.req, admin.PolicyRequest{Request: request})
 }

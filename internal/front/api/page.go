@@ -12,10 +12,10 @@ import (
 )
 
 // replyWithPage is reply for a page of a list. The encoder would hold each string's JSON whole for as long as the client took to read it.
-func (c *call) replyWithPage(answer any) error {
+func (c *call) replyWithPage(answer any, more ...*json.Marshalers) error {
 	c.begin()
 	w := &pieceWriter{ResponseWriter: c.w}
-	writeJSON(w, answer, json.WithMarshalers(json.MarshalToFunc(w.setAside)))
+	writeJSON(w, answer, json.WithMarshalers(json.JoinMarshalers(append(more, json.MarshalToFunc(w.setAside))...)))
 	runtime.KeepAlive(answer) // The node counts its words until it is collected.
 	return nil
 }

@@ -83,17 +83,3 @@ func (s *server) rejoinID(r *http.Request) bool {
 	}
 	return false
 }
-
-// dotGuard is in no ID. Such a proxy also resolves the dots in "ann/../../../lease", so that to delete that comment would erase
-// a document. So our clients put this before each step of dots in an ID that has a slash. It is not NUL, which nginx refuses.
-const dotGuard = "\x7f"
-
-func (route idRoute) dropDotGuards(r *http.Request) {
-	r.SetPathValue(route.wildcard, strings.ReplaceAll(r.PathValue(route.wildcard), dotGuard+".", "."))
-}
-
-// couldMisleadWith is for the ID of a new comment or reservation. Others send DELETE to those, and not every program guards the dots.
-// The IDs of edits and turns may be any that the API allows, and so may all without security, where anyone can erase.
-func (who caller) couldMisleadWith(id string) bool {
-	return who.credential != nil && slices.ContainsFunc(strings.Split(id, "/"), func(step string) bool { return step == "." || step == ".." })
-}

@@ -67,11 +67,16 @@ func (c *call) readSetting(kind setting.Kind, fresh bool) (admin.Setting, error)
 }
 
 // changeSetting is the same for a change, to which it adds the request's document and fence.
-func (c *call) changeSetting(change admin.SettingChange) (changed admin.Setting, err error) {
-	change.Doc = c.doc
-	if change.Fence, err = c.fence(); err != nil {
-		return changed, err
+func (c *call) changeSetting(change admin.SettingChange) (admin.Setting, error) {
+	fence, err := c.fence()
+	if err != nil {
+		return admin.Setting{}, err
 	}
+	return c.changeSettingUnder(fence, change)
+}
+
+func (c *call) changeSettingUnder(fence admin.Fence, change admin.SettingChange) (changed admin.Setting, err error) {
+	change.Doc, change.Fence = c.doc, fence
 	if changed, err = admin.ChangeSettingOp.Do(&c.req, change); err == nil {
 		c.setETag(changed.ETag)
 	}

@@ -224,7 +224,9 @@ func (s *server) setBudget(c *call) error {
 		Limit      givenCap `json:"limit"`
 		AgentLimit givenCap `json:"agent_limit"`
 	}
-	if err := s.decode(c, &request); err != nil {
+	var b body
+	defer s.release(&b)
+	if err := s.decodeLarge(c, &b, maxOtherBody, &request); err != nil {
 		return err
 	}
 	if !request.Limit.given && !request.AgentLimit.given {
@@ -235,8 +237,23 @@ func (s *server) setBudget(c *call) error {
 	if err := cmp.Or(wholeErr, eachErr); err != nil {
 		return err
 	}
-	if _, err := c.changeSetting(admin.SettingChange{Kind: setting.Budget, Value: setting.Value{Numbers: [2]int64{whole, each}}}); err != nil {
-		return err
+	return c.replaceSetting(replacement{b.bytes, budgetAnswer{}, c.capsOfBudget, func(fence admin.Fence) error {
+		change := admin.SettingChange{Kind: setting.Budget, Value: setting.Value{Numbers: [2]int64{whole, each}}}
+		if _, err := c.changeSettingUnder(fence, change); err != nil {
+			return err
+		}
+		return c.reply(budgetLimits{request.Limit.tokens, request.AgentLimit.tokens})
+	}})
+}
+
+// capsOfBudget names the fields that would remove a cap if they were left out.
+func (c *call) capsOfBudget() (version string, fields []string, _ error) {
+	read, err := admin.SettingOp.Do(&c.req, admin.SettingQuery{Doc: c.doc, Kind: setting.Budget, Fresh: true})
+	if read.Budget.Doc != tokens.NoLimit {
+		fields = append(fields, "limit")
 	}
-	return c.reply(budgetLimits{request.Limit.tokens, request.AgentLimit.tokens})
+	if read.Budget.Agent != tokens.NoLimit {
+		fields = append(fields, "agent_limit")
+	}
+	return read.ETag, fields, err
 }

@@ -182,7 +182,7 @@ func (s *server) suggestions(c *call) error {
 	if err != nil {
 		return err
 	}
-	return c.replyWithPage(suggestionsAnswer{c.pageOf(listing, found.ReviewPage, len(found.List)), found.List})
+	return s.replyWithIDs(c, suggestionsAnswer{c.pageOf(listing, found.ReviewPage, len(found.List)), found.List})
 }
 
 type decisionAnswer struct {

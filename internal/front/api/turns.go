@@ -134,7 +134,7 @@ func (s *server) turns(c *call) error {
 	}
 	answer := turnsAnswer{Turns: turns.List, NeedsAgainst: turns.NeedsAgainst, Imported: turns.IsImported}
 	for i, turn := range turns.List {
-		if turn.ID == q.Get("after") {
+		if turn.ID == idOfAlias(q.Get("after")) {
 			answer.Turns = turns.List[i+1:]
 		}
 	}
@@ -142,7 +142,7 @@ func (s *server) turns(c *call) error {
 		answer.Turns, answer.Next = answer.Turns[:limit], answer.Turns[limit-1].ID
 	}
 	c.restsOn(turns.Of.Staleness)
-	return c.reply(answer)
+	return s.replyWithIDs(c, answer)
 }
 
 func (s *server) receiveReply(c *call) error {
@@ -175,7 +175,7 @@ func (s *server) whichTurn(c *call) error {
 	if err != nil {
 		return err
 	}
-	return c.reply(found)
+	return s.replyWithIDs(c, found)
 }
 
 type counterRequest struct {

@@ -49,18 +49,19 @@ func Declare[P, Q, A any](effect Effect, run func(P, context.Context, Q) (A, err
 // AtHost is Declare for a method that runs at a host of the question's document: this site's, if that can answer.
 // The number names it between nodes, and is never reused.
 func AtHost[P, Q, A any](number byte, effect Effect, docOf func(Q) string, run func(P, context.Context, Q) (A, error)) Op[Q, A] {
-	return atHost[P](node.Declare(number, run), effect, docOf)
+	return OfMethod[P](node.Declare(number, run), effect, docOf)
 }
 
 // ByOneBuild is AtHost for a change whose host works out its patches: see [node.Method.ByOneBuild].
 func ByOneBuild[P, Q, A any](number byte, editOf func(Q) (doc, id string), run func(P, context.Context, Q) (A, error)) Op[Q, A] {
-	return atHost[P](node.Declare(number, run).ByOneBuild(editOf), Changes, func(q Q) string {
+	return OfMethod[P](node.Declare(number, run).ByOneBuild(editOf), Changes, func(q Q) string {
 		doc, _ := editOf(q)
 		return doc
 	})
 }
 
-func atHost[P, Q, A any](method node.Method[Q, A], effect Effect, docOf func(Q) string) Op[Q, A] {
+// OfMethod is AtHost for a method that its part also calls by itself.
+func OfMethod[P, Q, A any](method node.Method[Q, A], effect Effect, docOf func(Q) string) Op[Q, A] {
 	return declare(effect, func(n *node.Runtime, _ P) Func[Q, A] {
 		return func(ctx context.Context, question Q) (A, error) {
 			if effect != Reads {

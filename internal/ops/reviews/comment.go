@@ -131,6 +131,31 @@ func hasThread(id string, thread *review.Thread) func(review.Text) bool {
 	}
 }
 
+// resolve counts the replies at the node that took the request too, while the host may be of the last release, which would not.
+func (o *Ops) resolve(ctx context.Context, r Resolution) (docs.Ack, error) {
+	if !r.Reopens && r.RepliesRead != nil && o.node.Format().Require(wire.Events) != nil {
+		if err := o.checkRepliesRead(ctx, r); err != nil {
+			return docs.Ack{}, err
+		}
+	}
+	return methodResolve.On(ctx, o.node, r.Doc, r)
+}
+
+func (o *Ops) checkRepliesRead(ctx context.Context, r Resolution) error {
+	for q := (ReviewListing{Doc: r.Doc, Fresh: true, Caller: r.Author.Name, Range: review.Everywhere, Limit: 1000}); ; {
+		page, err := methodComments.Read(ctx, o.node, r.Doc, q)
+		for _, thread := range page.List {
+			if thread.ID == r.Comment && !thread.Resolved && len(thread.Replies) > *r.RepliesRead {
+				return errUnreadReply
+			}
+		}
+		if err != nil || !page.More {
+			return err
+		}
+		q.Fresh, q.At, q.Skip = false, page.Version, q.Skip+len(page.List)
+	}
+}
+
 func (o *Ops) resolveHere(ctx context.Context, r Resolution) (docs.Ack, error) {
 	var thread review.Thread
 	r.By = r.Author.Name

@@ -20,13 +20,15 @@ var (
 	// AmendOp is as durable as an edit, and follows every amendment that was acknowledged anywhere before it.
 	AmendOp = dispatch.AtHost(76, dispatch.Changes, func(q Amendment) string { return q.Doc }, (*Ops).amendHere)
 	// ResolveOp does nothing to a comment that is already as it asks.
-	ResolveOp = dispatch.AtHost(74, dispatch.Changes, func(q Resolution) string { return q.Doc }, (*Ops).resolveHere)
+	ResolveOp = dispatch.Declare(dispatch.Changes, (*Ops).resolve)
 	// CommentsOp lists them all, in the order of the text.
-	CommentsOp = dispatch.AtHost(75, dispatch.Reads, func(q ReviewListing) string { return q.Doc }, (*Ops).commentsHere)
+	CommentsOp = dispatch.OfMethod[*Ops](methodComments, dispatch.Reads, func(q ReviewListing) string { return q.Doc })
 )
 
 // What the nodes of a site ask of each other for this package.
 var (
-	methodComment = node.Declare(73, (*Ops).commentHere)
-	methodPropose = node.Declare(70, (*Ops).ProposeHere).Versioned()
+	methodComment  = node.Declare(73, (*Ops).commentHere)
+	methodResolve  = node.Declare(74, (*Ops).resolveHere)
+	methodComments = node.Declare(75, (*Ops).commentsHere)
+	methodPropose  = node.Declare(70, (*Ops).ProposeHere).Versioned()
 )

@@ -11,6 +11,7 @@ import { Lookout, overdueInWatchMs, Overtaken } from "./lookout";
 import { Negotiation } from "./negotiation";
 import { Owners } from "./owners";
 import { docPath, idInPath } from "./path";
+import { TooOld } from "./releases";
 import type { Page } from "./requests";
 import { Review } from "./review";
 
@@ -621,6 +622,7 @@ export class Client {
         if (error instanceof OwnError) throw error.cause;
         // Someone has signed in again meanwhile. Passing this on would ask them to do it once more.
         if (isFinal(error) && error.status === 401 && credential !== this.credential) continue;
+        if (error instanceof TooOld) return this.atNewerNode(link.node, attempt, signal);
         if (isFinal(error)) throw error;
         signal?.throwIfAborted();
         if (leave.signal.aborted) continue; // Another request has already moved on.
@@ -634,6 +636,20 @@ export class Client {
         if (this.failures >= Math.min(3, this.nodes.length)) await pause(Math.min(50 * this.failures, 1000) * (0.5 + Math.random()));
       }
     }
+  }
+
+  /** Asks each node but one that is too old, until one has a clear answer. It does not move there, which would abort other requests. */
+  private async atNewerNode<T>(old: Node, attempt: (link: Link) => Promise<T>, signal?: AbortSignal): Promise<T> {
+    for (const node of this.nodes.filter((node) => node !== old)) {
+      try {
+        return await attempt(new Link(node, this.credential, signal, this.lookout));
+      } catch (error) {
+        if (error instanceof OwnError) throw error.cause;
+        if (isFinal(error) && !(error instanceof TooOld)) throw error;
+        signal?.throwIfAborted();
+      }
+    }
+    throw new TooOld();
   }
 
   /** Any node of the next site: when a site fails, its other nodes are likely to fail too. */

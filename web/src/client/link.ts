@@ -1,5 +1,6 @@
 import { isFinal, isUnknownVersion, type Node, Problem } from "../api/protocol";
 import { type Lookout, overdueMs, Overtaken } from "./lookout";
+import { explainIfTooOld, pathToSend } from "./releases";
 
 /** `afterOwn` is an `after` that the client has added by itself, to read its own writes. */
 export type Query = Record<string, string | number | boolean | undefined>;
@@ -174,7 +175,8 @@ export class Link {
   }
 
   private async request(path: string, call: Call, body: Body, signal: AbortSignal): Promise<Response> {
-    const response = await fetch(this.url(path, call.query), {
+    const sent = pathToSend(path, call);
+    const response = await fetch(this.url(sent, call.query), {
       method: call.method ?? (body ? "POST" : "GET"),
       headers: {
         ...(this.credential && { Authorization: `Bearer ${this.credential}` }),
@@ -186,7 +188,7 @@ export class Link {
       keepalive: call.keepalive,
       signal,
     });
-    if (!response.ok) throw await toProblem(response);
+    if (!response.ok) throw explainIfTooOld(await toProblem(response), sent);
     this.lookout?.heard(this.node);
     if (response.headers.get("Quillmesh-Stale") === "true") own(() => call.onStale?.());
     const endMark = response.headers.get("Quillmesh-End-Mark");

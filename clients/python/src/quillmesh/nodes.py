@@ -13,6 +13,7 @@ import httpx
 from .errors import Error, Refused, Unavailable
 from .lookout import Lookout
 from .relay import Relay
+from .releases import TooOld, path_to_send, refusal_of
 
 T = TypeVar("T")
 
@@ -71,12 +72,17 @@ class Nodes:
                     node = next(node for node in self._best_first(doc) if node not in failures)
                     try:
                         return attempt(node)
+                    except TooOld as refusal:
+                        failures[node] = refusal
                     except (Refused, httpx.RequestError) as failure:
                         if isinstance(failure, Refused) and failure.status < 500:
                             raise
                         uncertain |= not isinstance(failure, httpx.ConnectError | httpx.ConnectTimeout)
                         failures[node] = failure
                         self.avoid(node)
+                for refused in failures.values():
+                    if isinstance(refused, TooOld):
+                        raise refused
                 rounds += 1
                 pause = _pause(rounds, list(failures.values()))
                 none_is_trusted = all("CERTIFICATE_VERIFY_FAILED" in str(f) for f in failures.values())
@@ -102,9 +108,9 @@ class Nodes:
         content = json.dumps(_given(body), ensure_ascii=False, separators=(",", ":")).encode() if body else b""
         to_send = len(content) / SLOWEST_BYTES_PER_SECOND
         timeout = PATIENCE_SECONDS + to_send
-        sending = self._http.stream(
-            method, node + path, params=_given(query), content=content, headers=headers, timeout=timeout
-        )
+        query = _given(query)
+        url = node + path_to_send(path, query, body)
+        sending = self._http.stream(method, url, params=query, content=content, headers=headers, timeout=timeout)
         with ExitStack() as request:
             if len(self) == 1:
                 response = request.enter_context(sending)
@@ -149,7 +155,7 @@ class Nodes:
 def _successful(response: httpx.Response) -> httpx.Response:
     if not response.is_success:
         response.read()
-        raise Refused(response)
+        raise refusal_of(response)
     return response
 
 
