@@ -15,9 +15,12 @@ const sinceThisRelease = "/v1/since-0.4/"
 // newParameter matches "name=value". The TypeScript and Python clients have the same, and internal/check/clients holds all three to it.
 var newParameter = regexp.MustCompile(`^(matter|month|needs|replies|check_structure)=.|^order=(title|changed)$|^by=.*(matter|for)|^from=seen$`)
 
+// guardedID matches a path with an ID that idInPath has guarded.
+var guardedID = regexp.MustCompile(`/(suggestions|comments|turns|reservations)/.*%7F`)
+
 // pathToSend is given the request's encoded body.
 func (r request) pathToSend(body []byte) string {
-	isNew := strings.Contains(r.path, "%7F") || // See idInPath.
+	isNew := strings.Contains(r.path, "%7F") && guardedID.MatchString(r.path) ||
 		strings.HasSuffix(r.path, "/comments") && bytes.Contains(body, []byte(`"mentions":["`))
 	for name := range r.query {
 		isNew = isNew || newParameter.MatchString(name+"="+r.query.Get(name))

@@ -127,4 +127,17 @@ test("across documents", async (t) => {
     assert.equal((await newest(here, "acme.second-loan")).trim(), "Negligence that is gross voids the loan.");
     assert.deepEqual(await comments("acme.second-loan"), []);
   });
+
+  await t.test("a mention that only an old node could be asked for is said to be dropped", async () => {
+    const json = { code: "not_found", detail: "no such path: /openapi.json lists them" };
+    const headers = { "Access-Control-Allow-Origin": "*" };
+    await page.route("**/since-0.4/**/comments", (route) => route.fulfill({ status: 404, json, headers }));
+    await createDocument(cluster, "upgrading", "Pay within 30 days.\n");
+    await ada.open(`${url}/d/upgrading`);
+    await ada.select("", "within");
+    await page.getByRole("button", { name: "Comment", exact: true }).click();
+    await ada.type("@Cy?");
+    await ada.press("Control+Enter");
+    await page.getByText("those it mentions will not be told").first().waitFor();
+  });
 });

@@ -10,7 +10,7 @@ const newParameter = /^(matter|month|needs|replies|check_structure)=.|^order=(ti
 
 export function pathToSend(path: string, { query = {}, body }: Call): string {
   const isNew =
-    path.includes("%7F") || // See idInPath.
+    /\/(suggestions|comments|turns|reservations)\/.*%7F/.test(path) || // See idInPath.
     !!(body as { mentions?: string[] } | undefined)?.mentions?.length ||
     Object.entries(query).some(([name, value]) => newParameter.test(`${name}=${value ?? ""}`));
   return isNew ? path.replace("/v1/", sinceThisRelease) : path;

@@ -61,6 +61,7 @@ export class ReviewTools {
     const redraw = () => this.redraw();
     this.mayDecide = mayChangeText(me);
     this.outbox = new Outbox(session, me);
+    this.outbox.unmentioned = () => tell("Your comment is saved, but those it mentions will not be told: the cluster is being upgraded.");
     this.margin = new Margin(view);
     this.untracked = new Untracked(editor);
     const isHidden = (mark: Mark) => mark.kind === "suggestions" && this.suggesting.hides(mark.item.id);

@@ -61,6 +61,8 @@ export class Outbox {
   changed = () => {};
   /** Called whenever one may have begun or ceased to wait. */
   kept = () => {};
+  /** Called when a comment has had to be saved without its mentions. */
+  unmentioned = () => {};
   /** Called once for each suggestion that an earlier page, or another, has yet to save. Only one that is held has a `place`. */
   inherited = async (_item: Outgoing, _place?: Change[]) => {};
 
@@ -260,9 +262,10 @@ export class Outbox {
     // A 409 means that an earlier wording got through.
     const call = { body: { ...body, id }, keepalive: JSON.stringify(body ?? {}).length < keepaliveUnits };
     // Until an upgrade is finished, a comment can mention nobody. Its words must still be saved.
-    const withoutMentions = (error: unknown) => {
+    const withoutMentions = async (error: unknown) => {
       if (!isFinal(error) || error.code !== "format_off" || item.route !== "comments") throw error;
-      return client.write(doc, "comments", { ...call, body: { ...call.body, mentions: undefined } });
+      await client.write(doc, "comments", { ...call, body: { ...call.body, mentions: undefined } });
+      this.unmentioned();
     };
     if (body)
       await client
