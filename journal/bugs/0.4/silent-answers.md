@@ -16,7 +16,8 @@ Clients now send such a request to `/v1/since-0.4/…`. A node of 0.3 has no suc
 | sending every request by the new path | Ordinary work would fail at old nodes. |
 
 A new node also passed `replies` on to a host of 0.3, which resolved a thread with an unread reply. Until format 13 is on, the node that takes the request counts them too.
-Such a host still leaves out `words_only`, which the page treats as it does when no site answers. A model call's `Quillmesh-For` is sent by a provider's SDK, whose base URL can have the new path.
+The page saves a comment without its mentions when it gets `format_off`, and now says so.
+A host of 0.3 still leaves out `words_only`, which the page treats as it does when no site answers. A model call's `Quillmesh-For` is sent by a provider's SDK, whose base URL can have the new path.
 The first build of 0.4, 5579637ab, lacks that path too, so today's clients take it for an older one.
 
 ## A misspelt restriction

@@ -15,11 +15,13 @@ SINCE_THIS_RELEASE = "/v1/since-0.4/"
 NEW_PARAMETER = re.compile(
     r"^(matter|month|needs|replies|check_structure)=.|^order=(title|changed)$|^by=.*(matter|for)|^from=seen$"
 )
+# It matches a path with an ID whose dots the client has guarded.
+GUARDED_ID = re.compile(r"/(suggestions|comments|turns|reservations)/.*%7F")
 
 
 def path_to_send(path: str, query: dict[str, Any], body: dict[str, Any]) -> str:
     has_new_parameter = any(NEW_PARAMETER.match(f"{name}={value}") for name, value in query.items())
-    is_new = has_new_parameter or body.get("mentions") or "%7F" in path  # The last is from an ID with dots.
+    is_new = has_new_parameter or body.get("mentions") or GUARDED_ID.search(path)
     return path.replace("/v1/", SINCE_THIS_RELEASE, 1) if is_new else path
 
 
