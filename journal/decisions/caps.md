@@ -29,13 +29,34 @@ Rules that are easy to miss:
 - **A recall goes to all of a shard's sites,** since any may have ended a hold that another made.
 - **The next day's first allowance is asked for today.** The study expected 5.6% of Peak's edits to wait in the first 5 s after midnight. Now none does.
 
+## The day of the upgrade
+
+A cap did not count what was drawn before `finish-upgrade`. Such an op names its agent and document by hashes, and no matter.
+
+| design | why not |
+| --- | --- |
+| Add up the ledger when a cap is first used | It lacks the holds, is read in jobs, and is incomplete during a backfill. |
+| Keep the caps' rows in format 12 too | A node of the earlier release would pass them on in snapshots without keeping them up. |
+| Find each op's matter as it is applied | A replica that is still listing its documents lacks the name, so books would differ. |
+| **Copy the budgets' rows when format 13 first touches a day, and look up names when a cap is counted (chosen)** | |
+
+The trap was a budget's shifts, which move draws between sites' columns. The rows that are copied have them, so later ones must be copied too, or books differ. But after a site has joined a round, a shift would move draws that it has answered for. So a site's shifts count until its first join, which is a place in its own log.
+
+Beyond 4,096 rows a day, format 12 did not tell a shard's further agents apart. Their draws count against every agent's cap, as they do in a budget. A day on which the first build of format 13 had already drawn is not counted afresh.
+
+## What a restore brings back
+
+A shard of an earlier moment has a hold again, whose room another shard has since spent. The pool freezes until the sum fits, and turns what a debt cannot pay into an overrun. A cap cannot simply do likewise. It may be overdrawn because it was lowered, and its holds must then stand; and a restart of all sites begins a timeline just as a restore does. We first meant to refuse whenever a cap was overdrawn on a new timeline, which would have taken a paused agent's holds at a restart.
+
+So a hold or a debt under a cap notes that cap's limit, in a few bytes of its extension. On the day of a new timeline it becomes a charge only if all draws fit under that limit or the present one. A granted allowance proves that without a message. For a debt of an earlier day the granter counts that day again. Two shards may each shrink a debt for one excess, as in the pool.
+
 ## Checks
 
-The model is `TestNoWalkPassesOrStrandsACap`. It runs the real accounts over logs that are only lists, and so needs no second copy of the rules. It has what the first model left out: midnight, refunds, and two caps on one edit. 1,000 walks made 34,309 draws under a cap, passed none, and could each then spend all that was left, with a site away or not. It has no restores and no clocks that go back; the simulator has the second.
+The model is `TestNoWalkPassesOrStrandsACap`. It runs the real accounts over logs that are only lists, and so needs no second copy of the rules. It has what the first model left out: midnight, refunds, and two caps on one edit. 1,000 walks made 34,309 draws under a cap, passed none, and could each then spend all that was left, with a site away or not. A third of its walks begin in format 12. Restores have walks of their own (`TestShardsOfAnyMomentsPassNoCap`), and clocks that go back are in the simulator.
 
 In the simulator (`TestCapsUnderFaults`), 600 seeds had 2,211 days on which a cap was all but used up, and 536 edits that spent all the rest of one, 210 of them with a site lost. No cap was passed. One seed, 492, failed for another reason: a replaced process stopped with the message for a disk that was given up.
 
-Twelve rules were taken out in turn. The model catches eleven within 300 walks. The twelfth, an allowance that outlasts a change of its cap, passed 600 walks and 150 seeds of the simulator, so it has a test of its own. [An independent check](../measurements/check-of-caps.md) planted some on real processes too.
+Twelve rules were taken out in turn. The model catches eleven within 300 walks. The twelfth, an allowance that outlasts a change of its cap, passed 600 walks and 150 seeds of the simulator, so it has a test of its own. So have figures that are sent before their promise is committed, which passed 100 seeds. [An independent check](../measurements/check-of-caps.md) planted some on real processes too.
 
 ## Cost
 
@@ -58,4 +79,4 @@ A paid edit under no cap has no more waits or messages. It adds to one or two ro
 
 - One granter serves all caps, at the first site. An agent's first use of a shard at the farthest site waits 240 ms more. An agent that roams over all shards pays that up to 64 times, on its first day.
 - The first request under a cap that has just changed waits for a round: about 0.5 s. While caps change at several sites at once, without a pause, no round completes, since no two nodes have had the same digest. A recount could name the changed versions instead.
-- A hold that a restore brings back stands (`caps-1`), and charges from before format 13 are not counted (`caps-2`).
+- A hold that was granted before its cap was set or lowered stands, as the contract says, even if a restore has brought it back.

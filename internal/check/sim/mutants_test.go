@@ -420,5 +420,7 @@ var mutants = []mutant{
 	one("cap-changes-without-a-recount", "core/pool/granter.go", " && c.since <= g.capChanges", ""),
 	one("cap-counts-two-sites", "core/pool/granter.go", "g.counted[s] != mesh.Everyone", "g.counted[s].Len() < 2"),
 	one("cap-yields-twice", "core/pool/granter.go", "max(old.yielded, yielded)", "old.yielded + yielded"),
+	one("cap-forgets-early-draws", "core/pool/cap_draws.go", "key.row()), early[key])", "key.row()), early[0])"),
+	one("cap-trusts-a-revived-hold", "core/pool/cap_revived.go", "if op.frees == 0 || op.Tokens == 0 ||", "if true ||"),
 	one("cap-forgets-refunds", "core/pool/account.go", "\t\ta.applied.addUnderCaps(site, op.Day, op.payer(), -op.Tokens)\n", ""),
 }

@@ -6,10 +6,58 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"quillmesh.dev/quillmesh/internal/lab"
 	"quillmesh.dev/quillmesh/internal/lab/labtest"
 )
+
+func TestACapCountsWhatWasChargedAndHeldBeforeTheUpgrade(t *testing.T) {
+	t.Parallel()
+	program, f := labtest.Binary(t), &firm{rig: newRig(t, lab.Config{Binary: labtest.Released(t)})}
+	at := func(n int) caller { return caller{f.rig, f.Nodes[n%len(f.Nodes)], f.Admin} }
+	bases, edits := map[string]string{}, 0
+	for _, doc := range []string{"acme.lease", "acme.draft", "acme.deed", "letter"} {
+		bases[doc] = at(0).ask("PUT /v1/docs/"+doc, "", status(200, 201)).Version
+	}
+	pay := func(doc string, tokens int, hold string, want int) {
+		edits++
+		at(edits).ask("POST /v1/docs/"+doc+"/edits",
+			fmt.Sprintf(`{"id":"root:%d","base":%q,"tokens":%d,"reservation":%q,"patches":[{"at":0,"insert":"x"}]}`, edits, bases[doc], tokens, hold), status(want))
+	}
+	reserve := func(id string, tokens int) string {
+		return at(1).ask("POST /v1/docs/acme.deed/reservations", fmt.Sprintf(`{"id":"root/%s:1","tokens":%d,"ttl_ms":600000}`, id, tokens), status(200, 201)).Reservation
+	}
+	day := at(0).get("/v1/pool").Day
+	pay("acme.lease", 100, "", 200)
+	pay("acme.draft", 200, "", 200)
+	settled, released := reserve("settled", 300), reserve("released", 50)
+	for _, n := range f.Nodes {
+		f.restart(n, program, nil)
+	}
+	pay("letter", 1000, "", 200)
+	said, err := f.finishUpgrade(program, f.Nodes[0])
+	f.expect(err == nil, "finish-upgrade said %q", said)
+	at(0).ask("DELETE /v1/docs/acme.draft", "", status(200, 202, 204))
+	at(0).ask("PUT /v1/pool/caps/matter:acme", `{"limit":700}`, status(200))
+	at(0).ask("PUT /v1/pool/caps/agent:root", `{"limit":1750}`, status(200))
+	for n := range f.Nodes {
+		matter, agent := at(n).get("/v1/pool/caps/matter:acme?fresh=true"), at(n).get("/v1/pool/caps/agent:root?fresh=true")
+		f.expect(matter.Used == 650 && agent.Used == 1650, "the caps are %s and %s", matter.Body, agent.Body)
+	}
+	pay("acme.lease", 51, "", 429)
+	pay("acme.lease", 50, "", 200)
+	pay("letter", 51, "", 429)
+	pay("letter", 50, "", 200)
+	pay("acme.deed", 300, settled, 200)
+	at(2).ask("DELETE /v1/docs/acme.deed/reservations/"+released, "", status(204))
+	f.restart(f.Nodes[0], program, nil)
+	pay("acme.lease", 51, "", 429)
+	pay("acme.lease", 50, "", 200)
+	if f.breach() != nil && time.Since(day) < 24*time.Hour { // At midnight the caps start afresh.
+		t.Error(f.breach())
+	}
+}
 
 func TestMattersWaitForTheUpgradeAndThenTakeInEarlierCharges(t *testing.T) {
 	t.Parallel()

@@ -33,6 +33,7 @@ type Account struct {
 	balances     []balance // In order. Replaced, and never changed.
 	timeline     uint32
 
+	early       earlyCache
 	joined      membership
 	granter     granter
 	capNotes    []receivedNote
@@ -88,7 +89,7 @@ func (a *Account) ForgetLogged() {
 
 func (a *Account) rebuild() {
 	a.ahead, a.inbox, a.gave = a.applied.clone(), inboxState{}, true
-	a.takesChecked = false
+	a.takesChecked, a.early.byDate = false, nil
 	clear(a.joined.unapplied)
 	for _, op := range a.tail {
 		a.applyAhead(op)
@@ -100,8 +101,12 @@ func (a *Account) Apply(site mesh.Site, op Op) {
 	if op.kind == opNone {
 		return
 	}
+	a.applied.copyEarly(site, op)
 	a.applied.apply(site, op)
 	a.applied.drawUnderCaps(site, op)
+	if op.spender.matter == 0 || op.author != (Spender{}) {
+		a.drawEarly(site, op)
+	}
 	if op.kind == opGive {
 		a.gave, a.inbox = true, inboxState{}
 	}
@@ -125,6 +130,7 @@ func (a *Account) Refund(site mesh.Site, op Op) {
 	if op.kind == opCharge {
 		a.applied.refund(site, op)
 		a.applied.addUnderCaps(site, op.Day, op.payer(), -op.Tokens)
+		a.addEarly(site, op.Day, op.payer(), -op.Tokens)
 		a.ahead.refund(site, op)
 	}
 }

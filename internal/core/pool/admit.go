@@ -23,7 +23,8 @@ type Request struct {
 	Counts  Counts  // ReportUsage: likewise. They are zero if the usage is unknown.
 	Limits  Limits  // SetBudget.
 
-	arrived mesh.Instant
+	arrived      mesh.Instant
+	matterInName CapKey
 }
 
 // ArrivedAt says when a request came. A cap refuses it only for what the granter has found since then.
@@ -231,14 +232,14 @@ func (a *Account) price(v Inputs, day Day, req Request) (p price) {
 	}
 	if c := b.findHold(req.Hold, day); c != nil {
 		p.op = p.op.ending(c)
-		p.op.undoable = req.Kind == Charge
+		p.op.undoable, p.op.spender = req.Kind == Charge, req.asEnded(c.spender)
 		if req.Kind == Charge && req.Tokens > 0 {
 			p.op.Extension = c.extension
 		}
-		if req.Spender.matter != 0 && c.spender.matter != 0 {
-			req.Spender.matter = c.spender.matter // A refiling moves no hold.
+		if req.Spender.matter != 0 && p.op.spender.matter != 0 {
+			req.Spender.matter = p.op.spender.matter // A refiling moves no hold.
 		}
-		if req.Kind == Charge && req.Tokens > 0 && req.Spender != c.spender {
+		if req.Kind == Charge && req.Tokens > 0 && req.Spender != p.op.spender {
 			p.op.author = req.Spender
 		}
 		p.needs[today] = max(p.needs[today]-c.tokens, 0)
@@ -255,6 +256,7 @@ func (a *Account) priceHold(v Inputs, day Day, req Request) (p price) {
 	case c == nil:
 		expires := v.Wall.Add(v.WallLag + req.TTL).UnixMilli()
 		p.op = Op{kind: opHold, Day: day, Tokens: req.Tokens, hold: req.Hold, at: expires, holder: refTo(req.Holder), spender: req.Spender}
+		p.op.Extension = limitsNote(&v.Board.Caps, req.Spender)
 		p.needs[today] = req.Tokens
 	case c.expires <= v.Wall.UnixMilli():
 		// Its keeper may be lost, so ask for it as a release would.

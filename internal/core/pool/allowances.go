@@ -105,7 +105,7 @@ func (m *membership) ownPart(bySite [mesh.Sites]int64) (tokens int64) {
 // drawn is the most that this account's entries so far can come to, whichever of them are committed.
 func (a *Account) drawn(on capDay) int64 {
 	date := on.day.Date()
-	return a.joined.ownPart(a.applied.draws.onDate(date, on.key.row())) + a.joined.unapplied[capDate{on.key, date}]
+	return a.joined.ownPart(a.drawnUnder(on.key, date)) + a.joined.unapplied[capDate{on.key, date}]
 }
 
 // room may be below zero, after an overrun.
@@ -142,6 +142,9 @@ func (a *Account) standingUnder(board *Board, on capDay, req Request) (s capStan
 func (a *Account) capVerdict(board *Board, req Request, op Op) (verdict Verdict, by Cap) {
 	if board.Caps.none() {
 		return Paid, by
+	}
+	if verdict, by = a.revivedVerdict(board, req, op); verdict == OverCap {
+		return verdict, by
 	}
 	for key, tokens := range op.capDraws() {
 		if tokens <= 0 {
@@ -208,26 +211,31 @@ func (a *Account) weighCaps(t *cycle, req Request, op Op) {
 	if verdict, _ := a.capVerdict(t.Board, req, op); verdict == OverCap || t.Board.Caps.none() {
 		return
 	}
+	if req.Kind != Settle {
+		a.fitUnderCaps(t, req, op)
+	}
 	for key, tokens := range op.capDraws() {
 		on := capDay{key, op.Day}
-		s, capped := a.standingUnder(t.Board, on, req)
-		if !capped || tokens <= 0 {
-			continue
+		if s, capped := a.standingUnder(t.Board, on, req); capped && tokens > 0 {
+			t.demandUnder(on, tokens, s.usable)
 		}
-		d := t.capDemands[on]
-		switch {
-		case d.kept+tokens <= s.usable:
-			d.kept += tokens
-		case d.lacking == 0:
-			d.lacking, d.least = tokens, tokens
-		default:
-			d.lacking, d.least = min(d.lacking+tokens, MaxLimit), min(d.least, tokens)
-		}
-		if t.capDemands == nil {
-			t.capDemands = map[capDay]allowanceDemand{}
-		}
-		t.capDemands[on] = d
 	}
+}
+
+func (t *cycle) demandUnder(on capDay, tokens, usable int64) {
+	d := t.capDemands[on]
+	switch {
+	case d.kept+tokens <= usable:
+		d.kept += tokens
+	case d.lacking == 0:
+		d.lacking, d.least = tokens, tokens
+	default:
+		d.lacking, d.least = min(d.lacking+tokens, MaxLimit), min(d.least, tokens)
+	}
+	if t.capDemands == nil {
+		t.capDemands = map[capDay]allowanceDemand{}
+	}
+	t.capDemands[on] = d
 }
 
 // checkMembership begins a cycle. It forgets the allowances that have ended.
@@ -288,12 +296,12 @@ func (a *Account) join(t *cycle, recount receivedNote) {
 // reportFigures waits until the promise is committed.
 func (a *Account) reportFigures(t *cycle) {
 	m := &a.joined
-	if !m.owesFigures || a.applied.joinings[a.self.Site] != (joining{m.round, a.self.Site}) {
+	if !m.owesFigures || a.applied.joinings[a.self.Site] != (joining{m.round, a.self.Site}) || !a.KnowsCapUse(m.from) {
 		return
 	}
 	bounds := map[capDay]int64{}
-	for on, bySite := range a.applied.capDrawsFrom(m.from) {
-		if _, capped := t.Board.Caps.On(on.key); capped {
+	for on, bySite := range a.capDrawsFrom(m.from) {
+		if _, capped := t.Board.Caps.On(on.key); capped || on.key == untoldAgents {
 			bounds[on] += m.ownPart(bySite)
 		}
 	}
@@ -321,7 +329,7 @@ func (a *Account) reportFigures(t *cycle) {
 
 // hearOf gives the allowance that a line from the granter is about, or nil if that has ended.
 func (a *Account) hearOf(t *cycle, line capLine) *allowance {
-	if c, capped := t.Board.Caps.On(line.key); !capped || c.Version != line.version || line.day < t.day {
+	if c, capped := t.Board.Caps.On(line.key); !capped || c.Version != line.version || line.day < a.joined.from {
 		return nil
 	}
 	al := a.joined.allowanceFor(line.capDay, line.version)
@@ -398,14 +406,18 @@ func (a *Account) askForAllowances(t *cycle) {
 		}
 	}
 	if len(lines) > 0 {
-		a.sendCapNote(t, granter, a.wants(lines))
+		note := a.wants(lines)
+		if t.pastDebtDay < t.day {
+			note.from = t.pastDebtDay
+		}
+		a.sendCapNote(t, granter, note)
 	}
 }
 
 // want is false while an earlier one may yet be answered.
 func (a *Account) want(t *cycle, on capDay) (capLine, bool) {
 	c, capped := t.Board.Caps.On(on.key)
-	if !capped || on.day < t.day {
+	if !capped || on.day < t.pastDebtDay {
 		return capLine{}, false
 	}
 	al, d := a.joined.allowanceFor(on, c.Version), t.capDemands[on]

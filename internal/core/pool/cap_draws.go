@@ -58,7 +58,7 @@ func (b *book) drawUnderCaps(site mesh.Site, op Op) {
 	for key, tokens := range op.capDraws() {
 		b.drawnOn(op.Day).add(key.row(), site, tokens)
 	}
-	b.addUnderCaps(site, op.Day, op.spender, op.overrun)
+	b.addUnderCaps(site, op.Day, op.spender, op.overrunUnderCaps())
 }
 
 func (b *book) addUnderCaps(site mesh.Site, day Day, s Spender, tokens int64) {
@@ -84,9 +84,17 @@ func (c capDay) compare(o capDay) int {
 }
 
 // capDrawsFrom yields the rows of a day's date and of all later dates, as days with its rewinds. One may come several times.
-func (b *book) capDrawsFrom(from Day) iter.Seq2[capDay, [mesh.Sites]int64] {
+func (a *Account) capDrawsFrom(from Day) iter.Seq2[capDay, [mesh.Sites]int64] {
 	return func(yield func(capDay, [mesh.Sites]int64) bool) {
-		wanted := true
+		b, wanted := a.applied, true
+		for _, date := range b.draws.datesFrom(from.Date()) {
+			early, _ := a.earlyOn(date)
+			for key, bySite := range early {
+				if !yield(capDay{key, from.On(date)}, bySite) {
+					return
+				}
+			}
+		}
 		for i := range b.draws {
 			if d := &b.draws[i]; wanted && d.day.Date() >= from.Date() {
 				d.rows().rows.AscendRange(draw{spender: Spender{doc: capRows}}, draw{spender: Spender{doc: capRows + 1}}, func(row draw) bool {
@@ -96,6 +104,12 @@ func (b *book) capDrawsFrom(from Day) iter.Seq2[capDay, [mesh.Sites]int64] {
 			}
 		}
 	}
+}
+
+// drawnUnder is what the applied entries of each site have drawn on a date.
+func (a *Account) drawnUnder(key CapKey, date Date) [mesh.Sites]int64 {
+	early, _ := a.earlyOn(date)
+	return plus(a.applied.draws.onDate(date, key.row()), early[key])
 }
 
 // CapUse is what some agents and matters have spent or hold in one shard, on one day's date.
@@ -115,17 +129,28 @@ func (u *CapUse) Add(other CapUse) {
 	u.Unknown = u.Unknown || other.Unknown
 }
 
+// Of is what counts against one agent's or matter's cap.
+func (u CapUse) Of(key CapKey) int64 {
+	if key.IsAgent() && key != untoldAgents {
+		return u.Used[key] + u.Used[untoldAgents]
+	}
+	return u.Used[key]
+}
+
 // CapUse reads the applied entries. With no keys, it gives every agent and matter that is under a cap.
 func (a *Account) CapUse(caps *Caps, day Day, keys []CapKey) CapUse {
 	use := CapUse{map[CapKey]int64{}, a.applied.history.drawsLost(day.Date())}
+	if untold := sum(a.drawnUnder(untoldAgents, day.Date())); untold != 0 {
+		use.Used[untoldAgents] = untold
+	}
 	for _, key := range keys {
-		use.Used[key] = sum(a.applied.draws.onDate(day.Date(), key.row()))
+		use.Used[key] = sum(a.drawnUnder(key, day.Date()))
 	}
 	if len(keys) > 0 {
 		return use
 	}
-	for on, bySite := range a.applied.capDrawsFrom(day) {
-		if _, capped := caps.On(on.key); capped && on.day == day {
+	for on, bySite := range a.capDrawsFrom(day) {
+		if _, capped := caps.On(on.key); capped && on.day == day && on.key != untoldAgents {
 			use.Used[on.key] += sum(bySite)
 		}
 	}

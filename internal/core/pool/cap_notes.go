@@ -13,7 +13,7 @@ type capNote struct {
 	round round // From an account: the one that it has joined, or 0.
 	lines []capLine
 
-	from    Day          // recount: the first day to report on.
+	from    Day          // recount: the first day to report on. wants: if not 0, an earlier day that a debt needs counted.
 	basis   basis        // recount
 	sites   mesh.SiteSet // figures: those that they are for.
 	highest round        // From an account: no lower round can count it.

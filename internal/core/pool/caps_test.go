@@ -18,14 +18,16 @@ var capWalks = flag.Uint64("cap-walks", 150, "how many seeds the model of caps w
 
 // A capModel runs real accounts over logs that are only lists, so that a walk of a few milliseconds meets orders of events
 // that the simulator seldom does. Notes are lost, repeated and late; tails are cut; a dropped site goes on as if it were a member;
-// caps change; days end; charges are refunded; and each draw is under an agent's cap and a matter's.
+// format 13 comes to each site in its own time; caps change; days end; charges are refunded; and each draw is under an agent's cap and a matter's.
 type capModel struct {
 	*rand.Rand
 	now       mesh.Instant
+	wall      time.Duration // How far the clocks have been moved on.
 	shards    [capShards]capShard
 	boards    [mesh.Sites]*Board
 	days      [mesh.Sites]Day
 	heard     [mesh.Sites]int // How many changes each site has.
+	upgraded  mesh.SiteSet    // The sites that write format 13, beside those that have heard of a cap.
 	changes   []Cap
 	net, late []Ask
 	drawn     map[capDate]int64 // By the committed ops, with no use of the code under test.
@@ -40,6 +42,7 @@ type capShard struct {
 	committed []capEvent
 	view      uint64
 	members   mesh.SiteSet
+	timeline  uint32
 	replicas  [mesh.Sites]capReplica
 }
 
@@ -59,12 +62,13 @@ type capEvent struct {
 	refunded bool
 	view     uint64
 	members  mesh.SiteSet
+	timeline uint32
 }
 
 var modelCaps = []string{"agent:a", EachAgent, "matter:m"}
 
 func (m *capModel) inputs(site mesh.Site) Inputs {
-	return Inputs{Now: m.now, Wall: time.UnixMilli(1e12), Today: m.days[site], Present: mesh.Everyone, Board: m.boards[site]}
+	return Inputs{Now: m.now, Wall: time.UnixMilli(1e12).Add(m.wall), Today: m.days[site], Present: mesh.Everyone, Board: m.boards[site]}
 }
 
 func (m *capModel) hear(site mesh.Site, count int) {
@@ -97,7 +101,7 @@ func (m *capModel) limitSince(heard int, key CapKey) (highest int64) {
 }
 
 func (m *capModel) count(s Spender, day Day, tokens int64) {
-	for _, key := range []CapKey{CapKey(s.agent), s.matter} {
+	for _, key := range []CapKey{CapKey(s.agent), matterKey("m")} {
 		m.drawn[capDate{key, day.Date()}] += tokens
 	}
 }
@@ -109,10 +113,10 @@ func (m *capModel) commit(s *capShard, site mesh.Site) {
 	}
 	e := r.tail[0]
 	s.committed, r.tail = append(s.committed, e), r.tail[1:]
-	if e.op.spender.matter == 0 {
+	if e.op.spender.agent == 0 || e.op.kind == opShift {
 		return
 	}
-	keys := []CapKey{CapKey(e.op.payer().agent), e.op.payer().matter}
+	keys := []CapKey{CapKey(e.op.payer().agent), matterKey("m")}
 	before := []int64{m.drawn[capDate{keys[0], e.op.Day.Date()}], m.drawn[capDate{keys[1], e.op.Day.Date()}]}
 	m.count(e.op.spender, e.op.Day, -e.op.frees)
 	m.count(e.op.payer(), e.op.Day, e.op.Tokens)
@@ -132,7 +136,10 @@ func (m *capModel) apply(s *capShard, site mesh.Site, most int) {
 		case e.view != 0:
 			r.tail = nil
 			r.ForgetLogged()
-			r.Begin(e.view, e.members)
+			if r.Begin(e.view, e.members); e.timeline != r.timeline {
+				r.SetTimeline(e.timeline)
+				r.Doubt()
+			}
 		case e.refund:
 			r.Refund(e.site, e.op)
 		default:
@@ -152,14 +159,15 @@ func (m *capModel) changeView(shard mesh.Shard, members mesh.SiteSet) {
 		most = max(most, m.heard[site])
 	}
 	s.view, s.members = s.view+1, members
-	s.committed = append(s.committed, capEvent{view: s.view, members: members})
+	s.committed = append(s.committed, capEvent{view: s.view, members: members, timeline: s.timeline})
 	for site := range members.All() {
 		m.hear(site, most)
 		m.apply(s, site, math.MaxInt)
 		if r := &s.replicas[site]; m.IntN(6) == 0 { // It restarts.
 			var checkpoint wire.Writer
 			r.Encode(&checkpoint)
-			r.Account = NewAccount(shard, site, MaxLimit)
+			r.Account = newNamedAccount(shard, site)
+			r.SetTimeline(s.timeline)
 			m.failure = cmp.Or(m.failure, r.Decode(wire.NewReader(checkpoint)))
 		}
 	}
@@ -175,21 +183,37 @@ func (m *capModel) serve(at Address) (refused int) {
 		r.Logged(op)
 		r.tail = append(r.tail, capEvent{site: at.Site, op: op, heard: m.heard[at.Site]})
 	}
-	ops, asks := r.Steer(v, r.waiting)
+	ops, asks := r.Steer(v, m.allAsWritten(at.Site, r.waiting))
 	for _, op := range ops {
 		log(op)
 	}
 	m.net = append(m.net, asks...)
 	r.waiting = slices.DeleteFunc(r.waiting, func(req Request) bool {
-		op, verdict := r.Admit(v, req)
+		op, verdict := r.Admit(v, m.asWritten(at.Site, req))
 		if verdict == Paid && op.kind != opNone {
 			log(op)
 		} else if verdict == OverCap {
 			refused++
 		}
-		return verdict != AwaitsCap && verdict != Pending
+		return verdict != AwaitsCap && verdict != Pending && verdict != Frozen
 	})
 	return refused
+}
+
+// asWritten gives a request as the format that is on at a site has it.
+func (m *capModel) asWritten(site mesh.Site, req Request) Request {
+	if m.heard[site] > 0 || m.upgraded.Has(site) {
+		req = req.InNamed("m")
+		req.Spender = req.Spender.In("m")
+	}
+	return req
+}
+
+func (m *capModel) allAsWritten(site mesh.Site, requests []Request) (written []Request) {
+	for _, req := range requests {
+		written = append(written, m.asWritten(site, req))
+	}
+	return written
 }
 
 func (m *capModel) deliver(ask Ask) { m.shards[ask.To.Shard].replicas[ask.To.Site].Asked(m.now, ask) }
@@ -200,7 +224,7 @@ func (m *capModel) post(at Address, to mesh.Site) {
 }
 
 func (m *capModel) newRequest(at Address) Request {
-	req := Request{Tokens: 1 + m.Int64N(12), TTL: time.Hour, Spender: SpenderOf("d", []string{"a", "a", "b"}[m.IntN(3)]).In("m")}
+	req := Request{Tokens: 1 + m.Int64N(12), TTL: time.Hour, Spender: SpenderOf("d", []string{"a", "a", "b"}[m.IntN(3)])}
 	switch known := fmt.Sprint(at.Shard, "-", m.holds-m.IntN(8)); m.IntN(6) {
 	case 0, 1:
 		m.holds++
@@ -333,16 +357,36 @@ func (m *capModel) drain() {
 	}
 }
 
+// newNamedAccount knows of one document in the matter "m", and of one in none.
+func newNamedAccount(shard mesh.Shard, site mesh.Site) *Account {
+	a := NewAccount(shard, site, MaxLimit)
+	a.UseNames(func(visit func(doc, matter string)) bool {
+		visit("d", "m")
+		visit("loose", "")
+		return true
+	})
+	return a
+}
+
 func newCapModel(seed uint64) *capModel {
 	m := &capModel{Rand: rand.New(rand.NewPCG(seed, 0)), days: [mesh.Sites]Day{5, 5, 5}, drawn: map[capDate]int64{}}
 	for site := range mesh.Everyone.All() {
 		m.boards[site] = NewBoard(site, MaxLimit)
 		m.boards[site].ExpectOnly([]mesh.Shard{0, 1, 2})
 		for shard := range mesh.Shard(capShards) {
-			m.shards[shard].members, m.shards[shard].replicas[site].Account = mesh.Everyone, NewAccount(shard, site, MaxLimit)
+			m.shards[shard].members, m.shards[shard].replicas[site].Account = mesh.Everyone, newNamedAccount(shard, site)
 		}
 	}
 	return m
+}
+
+// spendEarly leaves charges and holds from before format 13.
+func (m *capModel) spendEarly() {
+	for range 12 {
+		at := Address{mesh.Shard(m.IntN(capShards)), mesh.Site(m.IntN(mesh.Sites))}
+		m.shards[at.Shard].replicas[at.Site].waiting = []Request{m.newRequest(at)}
+		m.settle(mesh.Everyone)
+	}
 }
 
 func TestNoWalkPassesOrStrandsACap(t *testing.T) {
@@ -350,6 +394,10 @@ func TestNoWalkPassesOrStrandsACap(t *testing.T) {
 	capped := 0
 	for seed := range *capWalks {
 		m := newCapModel(seed)
+		if m.upgraded = mesh.Everyone; seed%3 == 0 {
+			m.upgraded = mesh.SiteSet(m.IntN(1 << mesh.Sites))
+			m.spendEarly()
+		}
 		for i := 0; i < 8000 && m.failure == nil; i++ {
 			if m.step(); i == 300 || i == 600 {
 				m.changeCap(0)

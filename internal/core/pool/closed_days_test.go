@@ -103,7 +103,7 @@ func TestShelvedDaysGiveTheSameBook(t *testing.T) {
 			if date := max(0, today-Day(random.IntN(10))).Date(); !isOrdinary && a.ahead.draws.onDate(date, op.spender) != plain.ahead.draws.onDate(date, op.spender) {
 				t.Fatalf("seed %d, step %d: the books that are ahead differ", seed, step)
 			}
-			if from := max(0, today-Day(random.IntN(10))); !isOrdinary && !maps.Equal(maps.Collect(a.applied.capDrawsFrom(from)), maps.Collect(plain.applied.capDrawsFrom(from))) {
+			if from := max(0, today-Day(random.IntN(10))); !isOrdinary && !maps.Equal(maps.Collect(a.capDrawsFrom(from)), maps.Collect(plain.capDrawsFrom(from))) {
 				t.Fatalf("seed %d, step %d: the draws under caps differ", seed, step)
 			}
 		}

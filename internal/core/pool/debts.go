@@ -131,6 +131,7 @@ func (a *Account) priceDebt(v Inputs, day Day, req Request, d *debt) (p price) {
 	switch {
 	case d == nil && req.Kind == Owe:
 		p.op = Op{kind: opOwe, Day: day, Tokens: req.Tokens, hold: req.Hold, at: expires, holder: refTo(req.Holder), spender: req.Spender, model: modelNamed(req.Model)}
+		p.op.Extension = limitsNote(&v.Board.Caps, req.Spender)
 		p.needs[today] = req.Tokens
 		return p
 	case d == nil, req.Kind == Owe:
@@ -145,6 +146,7 @@ func (a *Account) priceDebt(v Inputs, day Day, req Request, d *debt) (p price) {
 		p.op.at = max(expires, d.expires)
 	default:
 		p.op = d.about(opReport)
+		p.op.spender = req.asEnded(d.spender)
 		p.needs[today] = a.coverable(v, day, req, d)
 		p.op.Tokens = min(req.Tokens, d.tokens) + p.needs[today]
 		p.op.at, p.op.overrun = expires, req.Tokens-p.op.Tokens
@@ -165,7 +167,7 @@ func (a *Account) coverable(v Inputs, day Day, req Request, d *debt) int64 {
 	for c := range a.ahead.capsOn(d.spender, day) {
 		excess = min(excess, c.left())
 	}
-	for key := range (Op{Tokens: 1, spender: d.spender}).capDraws() {
+	for key := range (Op{Tokens: 1, spender: req.asEnded(d.spender)}).capDraws() {
 		if s, capped := a.standingUnder(v.Board, capDay{key, day}, req); capped {
 			excess = min(excess, s.most)
 		}
@@ -195,6 +197,9 @@ func (a *Account) payDueDebts(t *cycle) {
 			}
 			a.shrinkToFit(t, d)
 			return
+		}
+		if !a.fitUnderCaps(t, Request{arrived: t.Now.Add(-wantLife)}, d.about(opPay)) {
+			continue
 		}
 		t.ops, t.closing = append(t.ops, d.about(opPay)), append(t.closing, key)
 		payments++

@@ -1,6 +1,8 @@
 package pool
 
 import (
+	"iter"
+
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"quillmesh.dev/quillmesh/internal/wire"
@@ -52,6 +54,8 @@ const (
 	fieldCacheWriteRate
 	fieldOutputRate
 	fieldRatesKnown
+	fieldAgentCap // These two are not Details: see limitsNote.
+	fieldMatterCap
 )
 
 // Extension leaves out what is zero. Two that are joined read as one that has the fields of both.
@@ -88,12 +92,8 @@ func (d *Details) texts() [fieldFor + 1]*string {
 // DetailsIn skips the fields of a later build, and stops at one that it cannot read.
 func DetailsIn(e wire.Extension) (d Details) {
 	numbers, texts := d.numbers(), d.texts()
-	for b := []byte(e); len(b) > 0; {
-		field, kind, size := protowire.ConsumeField(b)
-		if size < 0 {
-			break
-		}
-		switch value := b[protowire.SizeTag(field):size]; {
+	for field, v := range fieldsOf(e) {
+		switch kind, value := v.kind, v.bytes; {
 		case kind == protowire.VarintType && int(field) < len(numbers) && numbers[field] != nil:
 			number, _ := protowire.ConsumeVarint(value)
 			*numbers[field] = int64(number)
@@ -103,9 +103,25 @@ func DetailsIn(e wire.Extension) (d Details) {
 			text, _ := protowire.ConsumeBytes(value)
 			*texts[field] = string(text)
 		}
-		b = b[size:]
 	}
 	return d
+}
+
+type fieldValue struct {
+	kind  protowire.Type
+	bytes []byte
+}
+
+func fieldsOf(e wire.Extension) iter.Seq2[protowire.Number, fieldValue] {
+	return func(yield func(protowire.Number, fieldValue) bool) {
+		for b := []byte(e); len(b) > 0; {
+			field, kind, size := protowire.ConsumeField(b)
+			if size < 0 || !yield(field, fieldValue{kind, b[protowire.SizeTag(field):size]}) {
+				return
+			}
+			b = b[size:]
+		}
+	}
 }
 
 // WithDetails adds to what the op has. One that makes no charge, now or later, keeps none, and a charge that has its hold's keeps those.

@@ -26,6 +26,9 @@ type granter struct {
 	isDue    bool // A new round is.
 	wait     wait // For figures, or for a recall.
 
+	pastDay      Day // A debt that may be revived needs this one counted.
+	pastWantedAt mesh.Moment
+
 	recount
 }
 
@@ -124,6 +127,10 @@ func (g *granter) hear(a *Account, t *cycle, note receivedNote) {
 		return
 	}
 	g.highest = max(g.highest, note.highest, note.round)
+	if note.kind == noteWants && note.from != 0 {
+		g.pastDay, g.pastWantedAt = min(note.from, g.firstDay(t)), mesh.At(t.Now)
+		g.isDue, g.wantedAt = g.isDue || g.pastDay < g.from, mesh.At(t.Now)
+	}
 	switch isOfRound := note.round == g.round && g.round != 0; {
 	case note.kind == noteFigures && isOfRound:
 		g.count(note)
@@ -136,6 +143,14 @@ func (g *granter) hear(a *Account, t *cycle, note receivedNote) {
 		g.isDue = g.isDue || g.complete || max(note.highest, note.round) >= g.round
 		g.wantedAt = mesh.At(t.Now)
 	}
+}
+
+// firstDay is the earliest whose funds are needed.
+func (g *granter) firstDay(t *cycle) Day {
+	if t.Now.Since(g.pastWantedAt) < wantLife && g.pastDay.Rewinds() == t.day.Rewinds() {
+		return min(g.pastDay, t.day)
+	}
+	return t.day
 }
 
 func (g *granter) count(figures receivedNote) {
@@ -220,7 +235,7 @@ func (g *granter) begin(a *Account, t *cycle, views [mesh.Shards]uint64) {
 	g.highest = max(max(g.highest, a.highestRound())>>2+1, round(t.Wall.UnixMilli()))<<2 | round(a.self.Site)
 	changes, caps := t.Board.Caps.state()
 	g.isDue, g.recount = false, recount{
-		round: g.highest, from: t.day, basis: basis{t.Board.capTimelines(t.day), caps}, capChanges: changes, views: views, began: mesh.At(t.Now),
+		round: g.highest, from: g.firstDay(t), basis: basis{t.Board.capTimelines(t.day), caps}, capChanges: changes, views: views, began: mesh.At(t.Now),
 		funds: map[capDay]*fund{}, wanted: map[capDay]bool{},
 	}
 }
@@ -236,8 +251,8 @@ func (o outbox) send(a *Account, t *cycle, note capNote) {
 }
 
 func (g *granter) serve(a *Account, t *cycle) {
-	if t.day > g.from {
-		g.from = t.day
+	if first := g.firstDay(t); first > g.from {
+		g.from = first
 		maps.DeleteFunc(g.funds, func(on capDay, _ *fund) bool { return on.day < g.from })
 		maps.DeleteFunc(g.wanted, func(on capDay, _ bool) bool { return on.day < g.from })
 	}
@@ -246,6 +261,9 @@ func (g *granter) serve(a *Account, t *cycle) {
 		f := g.funds[on]
 		c, capped := t.Board.Caps.On(on.key)
 		if capped && c.since <= g.capChanges {
+			if untold := g.funds[capDay{untoldAgents, on.day}]; untold != nil && on.key.IsAgent() {
+				c.Limit -= max(untold.total, 0)
+			}
 			if g.funds[capDay{day: on.day}] != nil {
 				c.Limit = min(f.total, 0) - 1 // Some of the date's draws are lost, so it counts as overdrawn.
 			}

@@ -22,6 +22,7 @@ type cycle struct {
 	demands      map[Spender]*capDemand
 	awaitsBudget bool
 	capDemands   map[capDay]allowanceDemand
+	pastDebtDay  Day // The earliest that it asks the granter about.
 }
 
 // Steer moves quota towards demand. Call it on every tick, when a request
@@ -36,7 +37,7 @@ func (a *Account) Steer(v Inputs, waiting []Request) ([]Op, []Ask) {
 	if t.day == 0 {
 		return nil, nil
 	}
-	a.steeredOn = t.day
+	a.steeredOn, t.pastDebtDay = t.day, t.day
 	t.outlook, t.inDoubt = v.Board.look(t.day), a.inDoubt(v.Board, t.day)
 	if t.inDoubt {
 		a.doubtedOn = t.day
@@ -53,12 +54,12 @@ func (a *Account) Steer(v Inputs, waiting []Request) ([]Op, []Ask) {
 	a.adoptBudgets(&t)
 	a.checkMembership(&t)
 	a.weigh(&t, waiting)
-	a.steerCaps(&t)
 	a.askForRoom(&t)
 	a.discardHolds(&t)
 	a.discardLapsed(&t)
 	a.forgetClosed(&t)
 	a.payDueDebts(&t)
+	a.steerCaps(&t)
 	a.answer(&t)
 	for s := range spans {
 		a.gather(&t, s)

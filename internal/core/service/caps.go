@@ -1,8 +1,10 @@
 package service
 
 import (
+	"cmp"
 	"strings"
 
+	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/problem"
 	"quillmesh.dev/quillmesh/internal/wire"
@@ -15,6 +17,9 @@ type CapUse struct {
 }
 
 func (q *CapUse) try(s *Service, c *call) *problem.Error {
+	if !s.state.Account.KnowsCapUse(q.Day) {
+		return errAwaitsCap
+	}
 	use := s.state.Account.CapUse(&s.config.Board.Caps, q.Day, q.Keys)
 	return s.answer(c, Answer{CapUse: &use})
 }
@@ -24,14 +29,19 @@ var errAwaitsCap = problem.New(problem.Behind, "the shards are adding up what is
 
 // underCaps has a request count for its agent and its matter, so that a cap that is set later in the day knows of it.
 func (s *Service) underCaps(doc string, request pool.Request) pool.Request {
-	if !drawsAnew(request) || request.Spender == (pool.Spender{}) || !s.config.Format.On().Has(wire.Caps) {
+	if !s.config.Format.On().Has(wire.Caps) {
 		return request
 	}
-	matter := s.refiledIn(doc)
-	if inName, _, hasDot := strings.Cut(doc, "."); matter == "" && hasDot {
-		matter = inName
+	if doc == "" {
+		doc, _, _ = strings.Cut(request.Hold, "\n") // The ID of a hold or a debt begins with its document.
 	}
-	request.Spender = request.Spender.In(matter)
+	inName := document.MatterInName(doc)
+	if request.Hold != "" {
+		request = request.InNamed(inName)
+	}
+	if drawsAnew(request) && request.Spender != (pool.Spender{}) {
+		request.Spender = request.Spender.In(cmp.Or(s.refiledIn(doc), inName))
+	}
 	return request
 }
 

@@ -70,6 +70,7 @@ func Open(config Config) (m *Machine, err error) {
 	if m.Docs, err = document.Open(config.Docs); err != nil {
 		return nil, err
 	}
+	m.Account.UseNames(m.Docs.EachMatterInName)
 	m.Archive, err = dedup.OpenArchive(config.Archive, &m.Records)
 	return m, err
 }

@@ -53,12 +53,12 @@ func (o *Ops) CapUse(ctx context.Context, ids []string) (CapUse, error) {
 	}
 	use := CapUse{day.Start(o.node.Period()), map[string]int64{}}
 	for _, id := range ids {
-		use.Used[id] = all.Used[pool.CapKeyOf(id)]
+		use.Used[id] = all.Of(pool.CapKeyOf(id))
 	}
 	use.Used[pool.EachAgent] = 0
-	for key, tokens := range all.Used {
+	for key := range all.Used {
 		if c, capped := o.node.Board().Caps.On(key); capped && c.ID == pool.EachAgent {
-			use.Used[c.ID] = max(use.Used[c.ID], tokens)
+			use.Used[c.ID] = max(use.Used[c.ID], all.Of(key))
 		}
 	}
 	return use, nil

@@ -1,0 +1,243 @@
+package pool
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// These tests take the model of caps through chosen orders of events.
+
+func (m *capModel) setCap(id string, limit int64) {
+	m.changes = append(m.changes, Cap{ID: id, Limit: limit, Version: m.Uint64()})
+	for site := range mesh.Everyone.All() {
+		m.hear(site, len(m.changes))
+	}
+}
+
+// ask reports whether a request of the agent "a" gets past its caps.
+func (m *capModel) ask(at Address, req Request) bool {
+	req.Spender, req.TTL = SpenderOf("d", "a"), time.Minute
+	m.shards[at.Shard].replicas[at.Site].waiting = []Request{req.ArrivedAt(m.now.Add(1))}
+	return m.settle(mesh.Everyone) == 0
+}
+
+// restore keeps so many of a shard's events, and begins a timeline.
+func (m *capModel) restore(shard mesh.Shard, events int) {
+	s := &m.shards[shard]
+	s.committed, s.timeline = s.committed[:events], s.timeline+1
+	for site := range mesh.Everyone.All() {
+		s.replicas[site] = capReplica{Account: newNamedAccount(shard, site)}
+		m.apply(s, site, math.MaxInt)
+	}
+	m.changeView(shard, mesh.Everyone)
+	clear(m.drawn)
+}
+
+func (m *capModel) charged() (tokens, overrun int64) {
+	for _, s := range &m.shards {
+		for _, e := range s.committed {
+			if overrun += e.op.overrun; e.op.IsCharge() {
+				tokens += e.op.Tokens
+			}
+		}
+	}
+	return tokens, overrun
+}
+
+// expire lets every hold and debt run out.
+func (m *capModel) expire() {
+	m.wall += time.Hour
+	for range 10 {
+		m.settle(mesh.Everyone)
+	}
+}
+
+// Site 1 has been dropped, and does not know. If it answered a recount unchecked, it would answer for site 0 too, and know nothing of its 90.
+func TestFiguresWaitUntilTheirPromiseIsCommitted(t *testing.T) {
+	m := newCapModel(0)
+	m.upgraded = mesh.Everyone
+	cutOff, others := mesh.Everyone.Without(0), mesh.Everyone.Without(1)
+	for shard := range mesh.Shard(capShards) {
+		m.changeView(shard, cutOff)
+	}
+	m.settle(cutOff)
+	m.changeView(1, others)
+	m.shards[1].replicas[0].waiting = []Request{{Tokens: 90, Spender: SpenderOf("d", "a")}}
+	m.serve(Address{1, 0})
+	m.commit(&m.shards[1], 0)
+
+	m.setCap("agent:a", 100)
+	m.shards[2].replicas[1].waiting = []Request{Request{Tokens: 50, Spender: SpenderOf("d", "a")}.ArrivedAt(m.now)}
+	for range 20 { // No report of the new view reaches the granter.
+		m.now = m.now.Add(100 * time.Millisecond)
+		for shard := range mesh.Shard(capShards) {
+			for site := range cutOff.All() {
+				if s := &m.shards[shard]; s.members.Has(site) {
+					m.commit(s, site)
+					m.apply(s, site, math.MaxInt)
+				}
+				m.serve(Address{shard, site})
+			}
+		}
+		for _, ask := range m.net {
+			m.deliver(ask)
+		}
+		m.net = nil
+	}
+	if charged, _ := m.charged(); charged != 90 || m.shards[1].replicas[1].joined.round == 0 {
+		t.Errorf("%d tokens are charged under a cap of 100, and the dropped site is in round %d", charged, m.shards[1].replicas[1].joined.round)
+	}
+}
+
+// Shard 1 comes back with 60 set aside, though it had freed that, and shard 2 has spent 80.
+func TestWhatARestoreRevivesPassesNoCap(t *testing.T) {
+	for _, id := range modelCaps {
+		revive := func(kind, end RequestKind) *capModel {
+			m := newCapModel(0)
+			m.setCap(id, 100)
+			m.ask(Address{1, 1}, Request{Kind: kind, Hold: "h", Tokens: 60})
+			backup := len(m.shards[1].committed)
+			m.ask(Address{1, 1}, Request{Kind: end, Hold: "h"})
+			m.ask(Address{2, 2}, Request{Tokens: 80})
+			m.restore(1, backup)
+			return m
+		}
+		want := func(name string, m *capModel, wantOverrun int64) {
+			if charged, overrun := m.charged(); charged != 100 || overrun != wantOverrun || m.failure != nil {
+				t.Errorf("%s, %s: %d tokens are charged under a cap of 100, and the overrun is %d: %v", id, name, charged, overrun, m.failure)
+			}
+		}
+
+		m := revive(Reserve, Release)
+		m.ask(Address{1, 0}, Request{Hold: "h", Tokens: 21})
+		m.ask(Address{1, 0}, Request{Hold: "h", Tokens: 20})
+		want("a hold", m, 0)
+
+		m = revive(Owe, ReportUsage)
+		m.ask(Address{1, 0}, Request{Kind: Release, Hold: "h"})
+		want("a debt that is released", m, 40)
+
+		for _, day := range []Day{5, 7} {
+			m = revive(Owe, ReportUsage)
+			m.days = [mesh.Sites]Day{day, day, day}
+			m.expire()
+			want(fmt.Sprint("a debt that is due on day ", day), m, 40)
+		}
+	}
+}
+
+// A restart of all sites begins a timeline too.
+func TestHoldsAndDebtsOutlastAPauseAndANewTimeline(t *testing.T) {
+	m := newCapModel(0)
+	m.setCap("agent:a", 100)
+	m.ask(Address{1, 1}, Request{Kind: Reserve, Hold: "hold", Tokens: 40})
+	m.ask(Address{1, 2}, Request{Kind: Owe, Hold: "debt", Tokens: 40})
+	m.ask(Address{2, 2}, Request{Tokens: 20})
+	m.setCap("agent:a", 0)
+	m.restore(1, len(m.shards[1].committed))
+	m.ask(Address{1, 0}, Request{Hold: "hold", Tokens: 40})
+	m.expire()
+	if charged, overrun := m.charged(); charged != 100 || overrun != 0 || m.failure != nil {
+		t.Errorf("%d of 100 tokens are charged, and the overrun is %d: %v", charged, overrun, m.failure)
+	}
+}
+
+func TestShardsOfAnyMomentsPassNoCap(t *testing.T) {
+	t.Parallel()
+	for seed := range *capWalks / 5 {
+		m := newCapModel(seed)
+		m.setCap(modelCaps[m.IntN(len(modelCaps))], 100)
+		var backups [capShards]int
+		var made [capShards][]Request
+		for i := range 30 {
+			at := Address{mesh.Shard(m.IntN(capShards)), mesh.Site(m.IntN(mesh.Sites))}
+			req := Request{Kind: []RequestKind{Reserve, Owe}[m.IntN(2)], Hold: fmt.Sprint(i), Tokens: 1 + m.Int64N(50)}
+			switch earlier := made[at.Shard]; {
+			case i%10 == 9:
+				m.restore(at.Shard, backups[at.Shard])
+				continue
+			case len(earlier) > 0 && m.IntN(3) > 0:
+				req = earlier[len(earlier)-1-m.IntN(min(len(earlier), 2))]
+				if req.Kind == Owe {
+					req.Kind, req.Tokens = ReportUsage, req.Tokens/8
+				} else {
+					req.Kind = []RequestKind{Release, Release, Charge}[m.IntN(3)]
+				}
+			default:
+				made[at.Shard] = append(earlier, req)
+			}
+			if m.ask(at, req); m.IntN(4) == 0 {
+				backups[at.Shard] = len(m.shards[at.Shard].committed)
+			}
+		}
+		m.expire()
+		if charged, _ := m.charged(); charged > 100 || m.failure != nil {
+			t.Fatalf("seed %d: %d tokens are charged under a cap of 100: %v", seed, charged, m.failure)
+		}
+	}
+}
+
+// Each site logs some early ops and shifts, then ops of format 13, and then joins a round and shifts again.
+func TestEarlyDrawsCountTheSameInAnyOrder(t *testing.T) {
+	for seed := range uint64(100) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var logs [mesh.Sites][]Op
+		want := map[CapKey]int64{CapKeyOf("agent:a"): 0, CapKeyOf("agent:b"): 0, matterKey("m"): 0}
+		for site := range logs {
+			upgradesAt := random.IntN(8)
+			for i := range 8 {
+				doc, agent := []string{"d", "loose"}[random.IntN(2)], []string{"a", "b"}[random.IntN(2)]
+				op := Op{kind: opCharge, Day: 5, Tokens: 1 + random.Int64N(9), spender: SpenderOf(doc, agent)}
+				if i == upgradesAt+2 {
+					logs[site] = append(logs[site], Op{kind: opJoin, Day: 5, at: 4, standing: 1 << site})
+				}
+				if random.IntN(3) == 0 {
+					op.kind, op.peer.Site = opShift, mesh.Site(site+1)%mesh.Sites
+					op.spender = []Spender{op.spender, op.spender.whole()}[random.IntN(2)]
+				} else if want[CapKeyOf("agent:"+agent)] += op.Tokens; doc == "d" {
+					want[matterKey("m")] += op.Tokens
+				}
+				if op.kind == opCharge && i >= upgradesAt {
+					op.spender = op.spender.In(map[string]string{"d": "m"}[doc])
+				}
+				logs[site] = append(logs[site], op)
+			}
+		}
+		var books [2]wire.Writer
+		for i := range books {
+			a, left := newNamedAccount(1, 0), logs
+			for len(left[0])+len(left[1])+len(left[2]) > 0 {
+				if site := mesh.Site(random.IntN(mesh.Sites)); len(left[site]) > 0 {
+					a.Apply(site, left[site][0])
+					left[site] = left[site][1:]
+					a.CapUse(new(Caps), 5, nil)
+				}
+			}
+			for key, tokens := range want {
+				if used := a.CapUse(new(Caps), 5, []CapKey{key}).Of(key); used != tokens {
+					t.Fatalf("seed %d: a cap counts %d of %d", seed, used, tokens)
+				}
+			}
+			a.Encode(&books[i])
+		}
+		if !bytes.Equal(books[0], books[1]) {
+			t.Fatalf("seed %d: two orders give different books", seed)
+		}
+	}
+}
+
+func TestEarlyDrawsOfUntoldAgentsCountAgainstEveryAgent(t *testing.T) {
+	m := newCapModel(0)
+	m.shards[1].committed = []capEvent{{site: 1, op: Op{kind: opCharge, Day: 5, Tokens: 70, spender: Spender{doc: hashName("d"), agent: anyAgent}}}}
+	m.setCap(EachAgent, 100)
+	if m.ask(Address{2, 2}, Request{Tokens: 31}) || !m.ask(Address{2, 2}, Request{Tokens: 30}) || m.failure != nil {
+		t.Errorf("not exactly 30 of the cap are left: %v", m.failure)
+	}
+}
