@@ -155,26 +155,27 @@ func TestShardsOfAnyMomentsPassNoCap(t *testing.T) {
 		m := newCapModel(seed)
 		m.setCap(modelCaps[m.IntN(len(modelCaps))], 100)
 		var backups [capShards]int
-		var made [capShards][]Request
-		for i := range 30 {
-			at := Address{mesh.Shard(m.IntN(capShards)), mesh.Site(m.IntN(mesh.Sites))}
-			req := Request{Kind: []RequestKind{Reserve, Owe}[m.IntN(2)], Hold: fmt.Sprint(i), Tokens: 1 + m.Int64N(50)}
-			switch earlier := made[at.Shard]; {
-			case i%10 == 9:
-				m.restore(at.Shard, backups[at.Shard])
-				continue
-			case len(earlier) > 0 && m.IntN(3) > 0:
-				req = earlier[len(earlier)-1-m.IntN(min(len(earlier), 2))]
-				if req.Kind == Owe {
-					req.Kind, req.Tokens = ReportUsage, req.Tokens/8
-				} else {
-					req.Kind = []RequestKind{Release, Release, Charge}[m.IntN(3)]
-				}
-			default:
-				made[at.Shard] = append(earlier, req)
+		var made []Request // The i-th is in shard i % capShards.
+		at := func(i int) Address { return Address{mesh.Shard(i % capShards), mesh.Site(m.IntN(mesh.Sites))} }
+		for i := range 9 {
+			req := Request{Kind: []RequestKind{Reserve, Owe}[m.IntN(2)], Hold: fmt.Sprint(i), Tokens: 1 + m.Int64N(60)}
+			made = append(made, req)
+			if m.ask(at(i), req); m.IntN(2) == 0 {
+				backups[i%capShards] = len(m.shards[i%capShards].committed)
 			}
-			if m.ask(at, req); m.IntN(4) == 0 {
-				backups[at.Shard] = len(m.shards[at.Shard].committed)
+			if m.IntN(4) > 0 {
+				m.ask(at(i), Request{Kind: map[RequestKind]RequestKind{Reserve: Release, Owe: ReportUsage}[req.Kind], Hold: req.Hold, Tokens: m.Int64N(2)})
+			}
+			m.ask(at(m.IntN(capShards)), Request{Tokens: m.Int64N(25)})
+		}
+		for shard, events := range backups {
+			if m.IntN(3) > 0 {
+				m.restore(mesh.Shard(shard), events)
+			}
+		}
+		for i, req := range made {
+			if req.Kind == Reserve {
+				m.ask(at(i), Request{Hold: req.Hold, Tokens: req.Tokens})
 			}
 		}
 		m.expire()
