@@ -38,6 +38,7 @@ type store interface {
 	Pins(at mesh.Vector, from, to int, kinds text.PinKinds) iter.Seq[text.PlacedPin]
 	Heads(at mesh.Vector, key string) []text.Head
 	Registers(at mesh.Vector, prefix string) iter.Seq2[string, []text.Head]
+	LineMemo(at mesh.Vector, ignored string) text.LineMemo
 }
 
 type stored struct {

@@ -22,6 +22,7 @@ type Frozen struct {
 	length   int
 	lease    *lease
 	limits   *limits
+	lines    lineLog
 	weight   int // without the cold history
 
 	summarized *atomic.Int64 // as in the Doc's weight
@@ -52,7 +53,7 @@ func (d *Doc) FreezeFor(at mesh.Vector) *Frozen {
 	lengths := d.whole.take(&d.history, &v)
 	f := &Frozen{version: d.version, watermark: d.watermark, metadata: d.metadata, sweep: d.sweep, measured: at, length: lengths.length}
 	f.lease, f.limits, f.weight = d.generations.lease(), d.limits, d.weight.total()
-	f.summarized, f.sweep.purge = d.weight.summarized, nil
+	f.summarized, f.sweep.purge, f.lines = d.weight.summarized, nil, d.lines
 	if d.coldHistory != nil {
 		d.coldHistory.adoptLastImage()
 		a := *d.coldHistory

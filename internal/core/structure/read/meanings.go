@@ -26,7 +26,7 @@ func Meanings(p *sheet.Plan, isPlain bool) string {
 	for _, cited := range c.citations {
 		meaning := strings.Fields(c.presentMeaning(cited))
 		for i := 1; i < len(meaning); i++ {
-			if id := sheet.ID(meaning[i]); isPlain && base.Uses(id) == 0 {
+			if id := sheet.ID(meaning[i]); isPlain && c.listed == nil && base.Uses(id) == 0 {
 				if meaning[i] = places[id]; meaning[i] == "" {
 					meaning = nil
 				}

@@ -2,7 +2,6 @@ package read
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -33,6 +32,15 @@ type citing struct {
 	*Document
 	citations           []numbering.Citation
 	byNumber, byCaption map[string][]int
+	listed              []sheet.ID // unless it is nil, the paragraphs have not been read, and the indexes are of these
+}
+
+// idOf is "" if the clause with an index has none.
+func (c citing) idOf(i int) sheet.ID {
+	if c.listed != nil {
+		return c.listed[i]
+	}
+	return c.paragraphs[i].ID()
 }
 
 func (d *Document) citing() *citing {
@@ -112,7 +120,11 @@ func (c citing) named(cited numbering.Citation) (number string, clauses []int, h
 func (c citing) record(p *sheet.Plan, key string, cited numbering.Citation) {
 	value, clauses, _ := c.named(cited)
 	for _, i := range clauses {
-		value += " " + string(vocab.NameParagraph(p, c.paragraphs[i].From))
+		if c.listed != nil {
+			value += " " + string(c.listed[i])
+		} else {
+			value += " " + string(vocab.NameParagraph(p, c.paragraphs[i].From))
+		}
 	}
 	p.SetValue(key, value)
 }
@@ -190,17 +202,16 @@ func noteCorrection(p *sheet.Plan, old, now numbering.Citation) {
 	}
 }
 
-// unrecordedAmong may keep those too whose record may be out of date. An edit waits for this, so it counts the paragraphs only if there are any, and indexes only those that they can name.
+// unrecordedAmong may keep those too whose record may be out of date. An edit waits for this, so it looks for clauses only if there are any, and only for those that they can name.
 func unrecordedAmong(s *sheet.Sheet, typed []numbering.Citation, orCorrected bool) (c citing) {
-	numbers := map[string]bool{}
 	for _, cited := range typed {
 		if (s.Value(importedKey(cited)) == "" || orCorrected && s.Value(correctedKey(cited)) != "") && witnessOf(s, cited) == "" {
-			c.citations, numbers[cited.Number] = append(c.citations, cited), true
+			c.citations = append(c.citations, cited)
 		}
 	}
-	if len(numbers) > 0 {
+	if len(c.citations) > 0 {
 		c.Document = Open(s)
-		c.indexNumbers(numbering.MayBeAmong(maps.Keys(numbers)))
+		c.findClauses()
 	}
 	return c
 }
@@ -257,10 +268,10 @@ func (c citing) presentMeaning(cited numbering.Citation) string {
 		return ""
 	}
 	for _, i := range clauses {
-		if c.paragraphs[i].ID() == "" {
+		if c.idOf(i) == "" {
 			return ""
 		}
-		meaning += " " + string(c.paragraphs[i].ID())
+		meaning += " " + string(c.idOf(i))
 	}
 	return meaning
 }
