@@ -86,6 +86,7 @@ type LineMemo struct {
 type memoKey struct {
 	edits   mesh.Vector // each site's last that matters
 	ignored string
+	purpose string
 }
 
 type keptMemo struct {
@@ -105,7 +106,7 @@ func (log *lineLog) memoAt(at mesh.Vector, ignored string) LineMemo {
 	if !at.Includes(log.from) {
 		return LineMemo{}
 	}
-	key := memoKey{log.from, ignored}
+	key := memoKey{edits: log.from, ignored: ignored}
 	for site, edits := range log.edits {
 		n := sort.Search(len(edits), func(i int) bool { return edits[i].number > at[site] })
 		if n > 0 && ignored != "" && edits[n-1].family == ignored {
@@ -115,6 +116,12 @@ func (log *lineLog) memoAt(at mesh.Vector, ignored string) LineMemo {
 		}
 	}
 	return LineMemo{log.memos, key}
+}
+
+// For gives another place of the same versions.
+func (m LineMemo) For(purpose string) LineMemo {
+	m.key.purpose = purpose
+	return m
 }
 
 // CanKeep is false of the zero value.

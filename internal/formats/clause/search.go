@@ -51,7 +51,7 @@ func (t *scan) search(q SearchQuery, from, to int) (found Found) {
 		found.Total++
 	}
 	if len(found.Matches) > 0 {
-		t.useStructure(found.Matches[len(found.Matches)-1].From)
+		t.useFewLabels(found.Matches[len(found.Matches)-1].From)
 	}
 	for i := range found.Matches {
 		t.quote(&found.Matches[i], q.Context)

@@ -42,7 +42,7 @@ const maxParagraphs = 200_000
 // LabelAt is the computed number of the paragraph at an offset, if it has one. Its caller must have a turn at heavy work.
 func LabelAt(r *text.Reader, v *stored.Version, offset int) string {
 	t := scan{Reader: r, version: v, beginHeavy: func() error { return nil }}
-	if t.useStructure(offset + 1); t.structure == nil {
+	if t.useFewLabels(offset + 1); t.structure == nil {
 		return ""
 	}
 	return t.structure.Label(offset)
@@ -59,5 +59,22 @@ func (t *scan) useStructure(upTo int) {
 	}
 	if paragraphs < maxParagraphs && t.err == nil {
 		t.structure = t.version.Labels(upTo)
+	}
+}
+
+// useFewLabels is useStructure for a question about a few paragraphs. One count of them all serves each version that has the same lines.
+func (t *scan) useFewLabels(upTo int) {
+	if t.version == nil || t.version.IsPlain() {
+		return
+	}
+	var canKeep bool
+	t.structure, canKeep = t.version.KeptLabels(upTo, func() bool { return t.spend(upTo) })
+	if canKeep && upTo >= t.Len()/4 { // Otherwise this question would wait too much longer.
+		if t.useStructure(t.Len()); t.err == nil {
+			t.version.KeepLabels(t.structure)
+		}
+	}
+	if t.structure == nil {
+		t.useStructure(upTo)
 	}
 }

@@ -79,6 +79,31 @@ func (cs *Counters) Clone() *Counters {
 	return clone
 }
 
+// Numbers has no space, and is never empty. With its list and its level, it is all of a label that no field has had a part in.
+func (l Label) Numbers() string {
+	var b []byte
+	for _, n := range l.numbers {
+		b = append(strconv.AppendInt(b, int64(n), 10), '.')
+	}
+	numbers := string(b)
+	for strings.HasSuffix(numbers, ".0.") {
+		numbers = strings.TrimSuffix(numbers, "0.")
+	}
+	return numbers
+}
+
+// LabelWith gives the one that has some Numbers.
+func (list *List) LabelWith(level int, numbers string) Label {
+	l := Label{List: list, Level: min(max(level, 0), property.MaxLevels-1)}
+	for i := 0; numbers != ""; i++ {
+		var number string
+		number, numbers, _ = strings.Cut(numbers, ".")
+		n, _ := strconv.Atoi(number)
+		l.numbers[i] = int32(n)
+	}
+	return l
+}
+
 func (l Label) String() string {
 	if l.List == nil {
 		return ""

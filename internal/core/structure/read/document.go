@@ -157,8 +157,11 @@ func (d *Document) PlaceInList(offset int) numbering.Label { return d.allLabels(
 // Heading reports whether the paragraph that holds an offset is one.
 func (d *Document) Heading(offset int) (h numbering.Heading, isHeading bool) {
 	i := d.IndexAt(offset)
-	p := d.paragraphs[i]
-	return numbering.HeadingOf(d.Effective(p.Props(), "outline"), d.allLabels()[i], p.From < p.To)
+	return d.headingOf(d.paragraphs[i], d.allLabels()[i])
+}
+
+func (d *Document) headingOf(p sheet.Paragraph, label numbering.Label) (h numbering.Heading, isHeading bool) {
+	return numbering.HeadingOf(d.Effective(p.Props(), "outline"), label, p.From < p.To)
 }
 
 // TreeAround arranges the paragraphs with some indexes in their containers, with the rest of any table that they lie in.

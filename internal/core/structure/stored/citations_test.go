@@ -43,16 +43,19 @@ func planTyping(v *Version, base *sheet.Sheet, patch text.Patch, key uint64) (e 
 	return e, meanings
 }
 
-// The law: an edit records the same clauses, whether it counts its paragraphs or takes an earlier count. A Loaded sheet has no memo, and so always counts.
-func TestATypedReferenceMeansTheSameWithoutACount(t *testing.T) {
+// The law: an edit records the same clauses, and a reader finds the same labels, whether they count the paragraphs or take an earlier count.
+// A Loaded sheet has no memo, and so always counts.
+func TestTypedReferencesAndLabelsAreTheSameWithoutACount(t *testing.T) {
 	t.Parallel()
-	recorded := 0
+	recorded, spared := 0, 0
 	for seed := range uint64(24) {
 		r := rand.New(rand.NewPCG(seed, 0))
 		d := numberedContract(30, []int{100, 100, 5}[seed%3], func(p *sheet.Plan) {
 			switch seed % 8 {
 			case 0: // Those without IDs get them as they are cited.
 				p.MarkLines(0, p.Len()/2, sheet.Props("").With("list", "decimal"))
+			case 4: // Concurrent edits can leave two with one ID.
+				p.SetMark(0, p.ParagraphAt(p.Len()/2).Mark)
 			case 1, 2: // A break is counted only while it has words.
 				p.Replace(0, p.ParagraphAt(0).To, sheet.Slice{})
 				p.SetMark(0, p.ParagraphAt(0).WithID(vocab.File("").ParagraphID(900)))
@@ -75,6 +78,9 @@ func TestATypedReferenceMeansTheSameWithoutACount(t *testing.T) {
 			if meanings != "" {
 				recorded++
 			}
+			if sameLabels(t, v, r) {
+				spared++
+			}
 			if r.IntN(3) > 0 { // Most stay unrecorded, so that they are looked for again.
 				continue
 			}
@@ -92,9 +98,33 @@ func TestATypedReferenceMeansTheSameWithoutACount(t *testing.T) {
 			versions = append(versions, d.Version())
 		}
 	}
-	if recorded < 500 {
-		t.Errorf("only %d references named a clause", recorded)
+	if recorded < 500 || spared < 500 {
+		t.Errorf("only %d references named a clause, and only %d versions had labels without a count", recorded, spared)
 	}
+}
+
+// sameLabels compares those that were kept with a count of the version's own.
+func sameLabels(t *testing.T, v *Version, r *rand.Rand) (isSpared bool) {
+	length := v.Sheet().Len()
+	counted, isSpared := v.Labels(length), true
+	kept, canKeep := v.KeptLabels(length, func() bool { isSpared = false; return true })
+	if canKeep {
+		v.KeepLabels(counted)
+	}
+	if kept == nil {
+		return false
+	}
+	answers := func(l Labels, at int) []any {
+		h, isHeading := l.Heading(at)
+		return []any{l.Label(at), l.PlaceInList(at), h, isHeading}
+	}
+	for range []int{1, 1, 1, 10}[r.IntN(4)] {
+		at := []int{0, length, r.IntN(length), r.IntN(length)}[r.IntN(4)]
+		if got, want := answers(kept, at), answers(counted, at); !reflect.DeepEqual(got, want) {
+			t.Fatalf("the kept label at %d is %v, want %v", at, got, want)
+		}
+	}
+	return isSpared
 }
 
 func TestTypedReferencesReadLittleOfALongContract(t *testing.T) {

@@ -141,6 +141,27 @@ func (v *Version) Labels(upTo int) Labels {
 	return read.OpenUpTo(v.sheet, upTo)
 }
 
+// KeptLabels is read.OpenKeptLabels, in either format.
+func (v *Version) KeptLabels(upTo int, mayCount func() bool) (_ Labels, canKeep bool) {
+	if v.old != nil {
+		return nil, false
+	}
+	kept, canKeep := read.OpenKeptLabels(v.sheet, upTo, mayCount)
+	if kept == nil {
+		return nil, canKeep
+	}
+	return kept, false
+}
+
+// KeepLabels may follow if that says so. It takes the Labels of the whole version, or nil if it has too many paragraphs to have any.
+func (v *Version) KeepLabels(all Labels) {
+	if d, isCounted := all.(*read.Document); isCounted {
+		d.KeepLabels()
+	} else {
+		read.KeepNoLabels(v.sheet)
+	}
+}
+
 // HiddenAmong returns the parts of some ranges that Word would hide, each with a look that says only that.
 func (v *Version) HiddenAmong(ranges []sheet.Span) (hidden []sheet.Span) {
 	add := func(from, to int) {
