@@ -11,8 +11,8 @@ import (
 	"quillmesh.dev/quillmesh/internal/prose"
 )
 
-// numbered is a contract whose every line is in a list.
-func numbered(size int) *text.Doc {
+// withList is a contract whose every line is in a list.
+func withList(size int) *text.Doc {
 	d := written(prose.New(1).Contract(size)).doc
 	v := stored.Live(d, d.Version())
 	p := v.Plan("first:1", 1)
@@ -37,10 +37,10 @@ func searchAround(d *text.Doc, at int) (found Found, isHeavy bool) {
 
 func TestSearchesShareOneCountOfTheParagraphs(t *testing.T) {
 	const size = 2 * lightWork
-	d := numbered(size)
+	d := withList(size)
 	for i, at := range []int{size - 5000, size - 20_000, size - 90_000} {
 		found, isHeavy := searchAround(d, at)
-		want, _ := searchAround(numbered(size), at)
+		want, _ := searchAround(withList(size), at)
 		if !reflect.DeepEqual(found, want) || found.Matches[0].Label == "" || isHeavy != (i == 0) {
 			t.Errorf("search %d found %+v (heavy: %v), want %+v", i, found, isHeavy, want)
 		}
@@ -48,7 +48,7 @@ func TestSearchesShareOneCountOfTheParagraphs(t *testing.T) {
 }
 
 func BenchmarkSearchInANumberedContract(b *testing.B) {
-	d, r := numbered(contractSize), prose.New(2)
+	d, r := withList(contractSize), prose.New(2)
 	for b.Loop() {
 		searchAround(d, r.IntN(contractSize-1000))
 	}
