@@ -4,8 +4,10 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"time"
 
 	"quillmesh.dev/quillmesh/internal/kv"
+	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/backup"
 	"quillmesh.dev/quillmesh/internal/node/store"
 )
@@ -26,8 +28,22 @@ func (n *Node) startShipping() {
 		Pool:        backup.Pool{Limit: n.config.Cluster.PoolLimit, Period: n.config.Cluster.PoolPeriod},
 		Cluster:     func() uint64 { return n.directory.Layout().Table.ClusterID },
 		LastRestore: func() (string, bool) { known := n.policy.Complete(); return n.policy.LastRestore(), known },
-		CannotRead:  func() { signal(n.patrolNow) },
+		CannotRead:  func() { signal(n.patrolNow) }, Alone: n.alone,
 	})
+}
+
+// alone is 0 if no other site has ever answered this process, since nothing is then known of the one before it.
+func (n *Node) alone() time.Duration {
+	var last mesh.Instant
+	for _, p := range n.directory.Peers() {
+		if p.Site != n.site {
+			last = max(last, p.HeardAt())
+		}
+	}
+	if last == 0 {
+		return 0
+	}
+	return n.clock.Now().Sub(last)
 }
 
 func (n *Node) hostedParts() (parts backup.Parts) {

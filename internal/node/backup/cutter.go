@@ -104,7 +104,11 @@ func (c *cutter) cut(rows int) (*segment, error) {
 	if now.At-c.End.At > (running-c.cutAt).Milliseconds()+clockSlack {
 		c.Leaps, c.changed = append(c.Leaps, leap{c.End.At, now.At}), true
 	}
-	c.cutAt = running
+	var heard position
+	if alone := c.source.Alone(); alone > running-c.cutAt {
+		heard = position{c.End.worked().Segment, now.At - alone.Milliseconds()}
+	}
+	c.cutAt, c.End.Heard = running, heard
 	h := header{Site: c.Site, At: now.At, Format: c.source.Format(), Previous: c.End.Hash}
 
 	erased := c.inspect(&got, now)
@@ -302,7 +306,7 @@ func (c *cutter) finish(s *segment, h header, now position, commits []commit) er
 	for _, piece := range s.pieces {
 		s.bytes += len(piece.content)
 	}
-	c.End = end{now, hashOf(piece.content), c.End.Weight + int64(max(len(piece.content), segmentWeight))}
+	c.End = end{now, hashOf(piece.content), c.End.Weight + int64(max(len(piece.content), segmentWeight)), c.End.Heard}
 	s.end = encodeRecord(endName(c.name), c.End)
 
 	var building uint64

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -64,7 +65,12 @@ type end struct {
 	position
 	Hash   []byte `json:"hash"`
 	Weight int64  `json:"weight"` // what the commits so far would cost a restore, as bytes
+	// Heard is where the node last heard another site, if that was before this segment. Alone, a site can commit nothing.
+	Heard position `json:"heard,omitzero"`
 }
+
+// worked is as far as the run's cluster may have committed anything with it.
+func (e end) worked() position { return cmp.Or(e.Heard, e.position) }
 
 func indexName(run string) string { return run + "/index" }
 func endName(run string) string   { return run + "/end" }

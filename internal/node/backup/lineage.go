@@ -12,7 +12,8 @@ import (
 )
 
 // A cluster is stopped before it is restored, so its branches follow one another, and are one lineage. A drill's runs beside its original.
-// But so does a real restore beside a site that nobody could stop, and nothing in the store says which of two is the firm's. A person must.
+// But so does a real restore beside sites that nobody could stop, and nothing in the store says which of two is the firm's. A person must,
+// unless those sites were each alone, and so had stopped working.
 // The restored disks keep that choice, and their runs repeat it, so that it is made once.
 
 // ErrDiverged means that the store has copies of a cluster which ran side by side.
@@ -73,35 +74,41 @@ func restoredAt(id string) int64 {
 // wentOnFrom allows for a segment that was on its way.
 func (r *run) wentOnFrom(segment uint64) bool { return r.End.Segment > segment+1 }
 
+// extent is how far a run is taken to have gone: end.worked, or shipped.
+type extent func(end) position
+
+func shipped(e end) position { return e.position }
+
 // outlived needs no clock: the other run saw this one as it began, and this one has gone on.
-func (r *run) outlived(start *run) bool {
+func (r *run) outlived(start *run, far extent) bool {
 	saw, known := start.Saw[r.name]
-	return known && r.wentOnFrom(saw)
+	return known && far(r.End).Segment > saw+1
 }
 
-// sitesAfter counts the branch's sites that shipped once a later one had begun.
-func (b *branch) sitesAfter(later *branch) int {
+// sitesAfter counts the branch's sites that went on once a later one had begun.
+func (b *branch) sitesAfter(later *branch, far extent) int {
 	sites := map[string]bool{}
 	for _, r := range b.runs {
 		joined := slices.ContainsFunc(later.runs, func(next *run) bool { return next.Left == r.name })
-		if !joined && (r.believed(r.End.At)-skew > later.born || slices.ContainsFunc(later.runs, r.outlived)) {
+		outlived := slices.ContainsFunc(later.runs, func(next *run) bool { return r.outlived(next, far) })
+		if !joined && (outlived || r.believed(far(r.End).At)-skew > later.born) {
 			sites[r.Site] = true
 		}
 	}
 	return len(sites)
 }
 
-func (b *branch) isBeside(other *branch) bool {
+func (b *branch) isBeside(other *branch, far extent) bool {
 	if b.id > other.id {
 		b, other = other, b
 	}
-	return b != other && (b.sitesAfter(other) > 0 || b.hasSeen(other))
+	return b != other && (b.sitesAfter(other, far) > 0 || b.hasSeen(other, far))
 }
 
 // hasSeen reports whether one of the branch's runs began once a later branch had shipped.
-func (b *branch) hasSeen(later *branch) bool {
+func (b *branch) hasSeen(later *branch, far extent) bool {
 	return slices.ContainsFunc(b.runs, func(r *run) bool {
-		return slices.ContainsFunc(later.runs, func(other *run) bool { return r.Saw[other.name] > 0 })
+		return far(r.End).Segment > 0 && slices.ContainsFunc(later.runs, func(other *run) bool { return r.Saw[other.name] > 0 })
 	})
 }
 
@@ -121,11 +128,11 @@ func (c *Catalog) Follow(names ...string) error {
 	// Of two side by side, the later is left out if the earlier alone is chosen. If the later is, it has the earlier for its past.
 	kept := filter(all, func(b *branch) bool {
 		return isChosen(b) || !slices.ContainsFunc(all, func(chosen *branch) bool {
-			return isChosen(chosen) && chosen.id < b.id && (chosen.isBeside(b) || slices.Contains(b.Without, chosen.id))
+			return isChosen(chosen) && chosen.id < b.id && (chosen.isBeside(b, shipped) || slices.Contains(b.Without, chosen.id))
 		})
 	})
 	rivals := func(b *branch) bool {
-		return slices.ContainsFunc(kept, func(other *branch) bool { return b.isBeside(other) && !isChosen(later(b, other)) })
+		return slices.ContainsFunc(kept, func(other *branch) bool { return b.isBeside(other, end.worked) && !isChosen(later(b, other)) })
 	}
 	for _, b := range slices.Backward(all) {
 		if slices.Contains(kept, b) && !rivals(b) { // A drill's choice must not count.
@@ -143,7 +150,7 @@ func (c *Catalog) Follow(names ...string) error {
 		}
 		c.until[b.id] = math.MaxInt64
 		for _, next := range kept {
-			if b.id < next.id && b.isBeside(next) {
+			if b.id < next.id && b.isBeside(next, shipped) {
 				c.until[b.id] = min(c.until[b.id], next.born)
 			}
 		}
@@ -173,7 +180,7 @@ func (b *branch) checkTwins() error {
 	sites := map[string]bool{}
 	for _, first := range b.runs {
 		for _, second := range b.runs {
-			if first.Site == second.Site && first.Node == second.Node && first.outlived(second) {
+			if first.Site == second.Site && first.Node == second.Node && first.outlived(second, end.worked) {
 				sites[first.Site] = true
 				fmt.Fprintf(&list, "\n  %s: %s shipped until %s, and %s began beside it", first.Node, first.name, show(first.End.At), second.name)
 			}
@@ -212,7 +219,7 @@ func (c *Catalog) mayBeADrill(id string) bool {
 	all := c.branches()
 	own := slices.IndexFunc(all, func(b *branch) bool { return b.id == id })
 	return own > 0 && slices.ContainsFunc(all[:own], func(b *branch) bool {
-		return b.sitesAfter(all[own]) > 1 && !slices.Contains(all[own].Without, b.id)
+		return b.sitesAfter(all[own], end.worked) > 1 && !slices.Contains(all[own].Without, b.id)
 	})
 }
 

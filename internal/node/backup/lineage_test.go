@@ -187,6 +187,36 @@ func TestASiteThatRanThroughARestoreAndThenJoinedItIsNoRival(t *testing.T) {
 	w.wantText("real", time.Time{})
 }
 
+func TestASiteThatLimpsOnAloneIsNoRivalAndOneThatHearsAnotherIs(t *testing.T) {
+	w := newWorld(t, time.Hour, 1<<20)
+	old := copyOf(w.sites)
+	old.says("past")
+	past, limping := timeOf(w.now.Load()), old[2:]
+	limping[0].cutOffAt = w.now.Load()
+	limping.says("past")
+	real := w.newCopy(w.restoreID(), 3)
+	for _, shipping := range []copyOf{real[:1], real} {
+		shipping.says("real")
+		for range 3 {
+			limping.says("given up")
+		}
+		w.wantText("real", time.Time{})
+		limping[0].cutter = nil // It begins another run.
+	}
+	w.wantText("past", past)
+	if w.live(90*time.Minute, append(real, limping...)); w.catalog().run(old[0].cutter.name) != nil {
+		t.Error("the old runs do not expire")
+	}
+	must(t, w.verify())
+	w.wantText("real", time.Time{})
+
+	limping[0].cutOffAt = 0 // as the one site of the real cluster that can ship, beside a drill
+	limping.says("working")
+	limping[0].cutOffAt = w.now.Load()
+	limping.says("working")
+	w.wantRefusal(time.Time{}, "first", real.name())
+}
+
 func TestACopyOfDirectoriesThatShipsBesideItsOriginalIsListed(t *testing.T) {
 	w := newWorld(t, time.Hour, 1<<20)
 	real, twin := copyOf(w.sites), w.newCopy("", 2)

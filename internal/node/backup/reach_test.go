@@ -55,7 +55,10 @@ func TestARestoreMixesNoShardsFromEitherSideOfAnEarlierOne(t *testing.T) {
 	at := timeOf(w.now.Load() - 1)
 	a.ship(0)
 	b.ship(0)
-	a.ship(0)
+	if _, disk, err := w.restore(a.name, at); err != nil || contentOf(t, disk, 0) != "text=since " {
+		t.Errorf("a drill is restored in place of its original: %v", err)
+	}
+	a.ship(0) // One more segment could have been on its way as the original was stopped. Two could not.
 	if _, _, err := w.restore(a.name, at); !errors.Is(err, ErrDiverged) {
 		t.Errorf("a restore beside a drill gives %v", err)
 	}

@@ -35,6 +35,7 @@ type Source struct {
 	Cluster    func() uint64 // its ID, which is 0 until it is founded
 	// LastRestore is the ID of the last restore of the whole cluster, or "". It is not known until the node has heard from the others.
 	LastRestore func() (id string, known bool)
+	Alone       func() time.Duration // since any node of another site last answered
 	Format      func() wire.Format
 	Hosted      func() Parts // what the node should ship
 	Full        func() Parts // of those, what it has a full copy of

@@ -100,6 +100,7 @@ type site struct {
 	restored  string
 	cutter    *cutter
 	ahead     atomic.Int64 // its clock, in milliseconds
+	cutOffAt  int64        // when it last heard another site, or 0 if it still does
 	pace      *pace
 	choice    choice
 }
@@ -143,8 +144,15 @@ func (s *site) open() {
 	s.cutter, s.source = nil, Source{
 		Tap: tap, Site: s.name, Node: s.name, Hosted: EveryPart, Full: func() Parts { return s.full },
 		LastRestore: func() (string, bool) { return s.restored, true },
-		Cluster:     func() uint64 { return testCluster }, Format: func() wire.Format { return wire.NewestFormat },
+		Cluster:     func() uint64 { return testCluster }, Format: func() wire.Format { return wire.NewestFormat }, Alone: s.alone,
 	}
+}
+
+func (s *site) alone() time.Duration {
+	if s.cutOffAt == 0 {
+		return 0
+	}
+	return time.Duration(s.now.Load()-s.cutOffAt) * time.Millisecond
 }
 
 // ship sends one segment.
