@@ -52,8 +52,8 @@ The law, tested on random IDs: cleaning a path leaves an alias as it is, an alia
 
 | who is given the alias | why |
 | --- | --- |
-| with security, everyone but the ID's owner | A program must find its own IDs as it sent them. The rule needs no knowledge of the proxy. |
-| without, whoever comes through a proxy that shows | The API promises that a suggestion has its edit's ID, and a conformance test lists `//x/../y`. The signs are `public_url`, `trusted_proxies`, HTTP/1.0 and the usual headers. |
+| not chosen: with security, everyone but the ID's owner | It needs no knowledge of the proxy. But with no proxy at all, a reviewer's program no longer found an agent's `bot/https://tracker/1`. |
+| whoever comes through a proxy that shows, but for the ID's owner | The API promises that a suggestion has its edit's ID, and a conformance test lists `//x/../y`. The signs are `public_url`, `trusted_proxies`, HTTP/1.0 and the usual headers. |
 
 Refusing such IDs in every mode lost again: it breaks the API, and misses those that are stored.
 
@@ -61,4 +61,4 @@ Refusing such IDs in every mode lost again: it breaks the API, and misses those 
 
 `proxy-dots-2`. The request that reaches a node is, byte for byte, one that was meant for the other path. So a node can only choose what it hands out.
 It does not hand out an ID that the program chose itself. A watch, a conflict's rivals and the ledger name edits as they were sent, since no route takes an edit that is applied.
-Under `--insecure`, a proxy that leaves no trace cannot be told from a direct client, who is owed the ID as it was sent. There the maker of the ID could have erased the document herself.
+A proxy that leaves no trace cannot be told from a direct client, who is owed the ID as it was sent. That erases nothing which the ID's maker could not have erased herself, unless 0.3 made the ID.

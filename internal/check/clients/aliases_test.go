@@ -30,12 +30,12 @@ func (s proxied) listed(path string) (ids []string) {
 }
 
 func TestAPlainProgramBehindNginxActsOnWhatItListed(t *testing.T) {
-	t.Run("with security", func(t *testing.T) { actOnListed(t, true, traceless) })
+	t.Run("with security", func(t *testing.T) { actOnListed(t, true, compressing) })
 	t.Run("without", func(t *testing.T) { actOnListed(t, false, compressing) })
 }
 
-// Without security, whoever asks directly is owed each ID as it was sent, and this proxy's requests look just the same.
-func TestUnfixableATracelessProxyMisleadsAPlainProgramWithoutSecurity(t *testing.T) {
+// Whoever asks directly is owed each ID as it was sent, and this proxy's requests look just the same.
+func TestUnfixableATracelessProxyMisleadsAPlainProgram(t *testing.T) {
 	known.Limit(t, "proxy-dots-2", "the suggestions left are")
 	actOnListed(t, false, traceless)
 }
@@ -52,7 +52,10 @@ func actOnListed(t *testing.T, secure bool, proxy setup) {
 	for _, id := range hostile {
 		s.Want(202, s.ask(`POST $doc/edits {"id":"`+id+`","author":"ann","base":"$base","mode":"suggest","patches":[{"at":4,"insert":"not "}]}`))
 	}
-	if own := s.Do(c.Nodes[0], c.Credential("ann", auth.Editor), s.fill("GET "+suggested), ""); !strings.Contains(own.Body, `"id":"ann/../ann/1"`) {
+	if direct := s.ask("GET " + suggested); strings.Contains(direct.Body, "\x7f") || !strings.Contains(direct.Body, `"id":"ann//1"`) {
+		t.Errorf("with no proxy the IDs are listed as %s", direct.Body)
+	}
+	if own := s.Do(s.front, c.Credential("ann", auth.Editor), s.fill("GET "+suggested), ""); secure && !strings.Contains(own.Body, `"id":"ann/../ann/1"`) {
 		t.Errorf("her own IDs are listed to her as %s", own.Body)
 	}
 	for _, id := range s.listed(suggested) {

@@ -49,11 +49,11 @@ func idOfAlias(alias string) string {
 	return strings.Join(steps, "/")
 }
 
-// needsAlias is for an ID that has one. Whoever chose an ID must find it as it was sent. Without security a node cannot tell who that is,
-// so there it gives aliases only where it can tell that there is a proxy.
+// needsAlias is for an ID that has one. Whoever chose an ID must find it as it was sent. So must whoever asks directly,
+// since the API promises that a suggestion has its edit's ID.
 func (s *server) needsAlias(c *call, id string) bool {
-	if c.who.credential != nil {
-		return auth.OwnerOf(id) != c.who.name()
+	if c.who.credential != nil && auth.OwnerOf(id) == c.who.name() {
+		return false
 	}
 	return len(s.PublicURLs) > 0 || len(s.TrustedProxies) > 0 || showsProxy(c.r)
 }

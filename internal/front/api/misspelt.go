@@ -5,6 +5,7 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"strings"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -15,7 +16,8 @@ import (
 )
 
 // The PUT of a matter or a budget replaces all its fields, and unknown fields are ignored. So {"restriced": true} would lift a restriction.
-// Such a body is refused if it has an unknown field, and also leaves out one that now restricts. Either alone is as the API promises.
+// Such a body is refused if it leaves out a field that now restricts, and has an unknown one that is all but spelt like it.
+// Any other unknown field is ignored, as the API promises.
 
 // A replacement is the PUT of such a setting.
 type replacement struct {
@@ -38,7 +40,13 @@ func (c *call) replaceSetting(r replacement) error {
 	}
 	known := fieldsOf(reflect.TypeOf(r.answer)).names
 	unknown := slices.DeleteFunc(slices.Sorted(maps.Keys(given)), func(name string) bool { return slices.Contains(known, name) })
-	if len(unknown) == 0 {
+	misspelt := map[string]string{} // by the field that is left out
+	for _, name := range known {
+		if i := slices.IndexFunc(unknown, func(u string) bool { return isNearMiss(u, name) }); i >= 0 && given[name] == nil {
+			misspelt[name] = unknown[i]
+		}
+	}
+	if len(misspelt) == 0 {
 		return r.change(asked)
 	}
 	for {
@@ -47,9 +55,9 @@ func (c *call) replaceSetting(r replacement) error {
 			return err
 		}
 		var slip error
-		if i := slices.IndexFunc(restricting, func(name string) bool { return given[name] == nil }); i >= 0 {
+		if i := slices.IndexFunc(restricting, func(name string) bool { return misspelt[name] != "" }); i >= 0 {
 			slip = problem.New(problem.BadRequest, "this has the unknown field %.100q, and would lift %q by leaving it out, so nothing was changed: "+
-				"mend the spelling, or take the unknown field out", unknown[0], restricting[i])
+				"mend the spelling, or take the unknown field out", misspelt[restricting[i]], restricting[i])
 		}
 		switch {
 		case slip != nil && slices.Contains(asked.IfMatch, version):
@@ -66,4 +74,20 @@ func (c *call) replaceSetting(r replacement) error {
 			return slip
 		}
 	}
+}
+
+// isNearMiss allows one letter in three to be added, lost or changed. To swap two costs as much as to change one.
+func isNearMiss(given, name string) bool {
+	return isWithin(len(name)/3, strings.ToLower(given), name)
+}
+
+func isWithin(slips int, a, b string) bool {
+	for a != "" && b != "" && a[0] == b[0] {
+		a, b = a[1:], b[1:]
+	}
+	if a == "" || b == "" || slips == 0 {
+		return max(len(a), len(b)) <= slips
+	}
+	isSwap := len(a) > 1 && len(b) > 1 && a[0] == b[1] && a[1] == b[0]
+	return isWithin(slips-1, a[1:], b) || isWithin(slips-1, a, b[1:]) || isWithin(slips-1, a[1:], b[1:]) || isSwap && isWithin(slips-1, a[2:], b[2:])
 }

@@ -47,13 +47,19 @@ func TestAMisspeltFieldLiftsNothing(t *testing.T) {
 	for _, s := range []struct{ path, before, body, slip string }{
 		{matter, restricted, `{"restriced": true, "providers": []}`, "restriced"},
 		{matter, restricted, `{"restricted": true, "provider": []}`, "provider"},
+		{matter, restricted, `{"is_restricted": true, "providers": []}`, "is_restricted"},
 		{matter, restricted, `{"title": "Plain"}`, ""},
+		{matter, restricted, `{"title": "Plain", "colour": "red"}`, ""},
 		{matter, restricted, `{"restricted": false, "providers": null, "colour": "red"}`, ""},
 		{matter, restricted, `{"id": "acme", "stale": false, "restricted": true}`, ""}, // as a GET gave it, less a field
 		{matter, `{}`, `{"title": "Open", "colour": "red"}`, ""},
 		{budget, capped, `{"limit": 9, "agent_limt": 4}`, "agent_limt"},
 		{budget, capped, `{"limt": 8, "agent_limit": 5}`, "limt"},
+		{budget, capped, `{"limit": 9, "agentLimit": 4}`, "agentLimit"},
+		{budget, capped, `{"limti": 8, "agent_limit": 5}`, "limti"},
 		{budget, capped, `{"limit": 9}`, ""},
+		{budget, capped, `{"limit": 9, "note": "as programs for 0.3 may send"}`, ""},
+		{budget, `{"limit": 9}`, `{"limit": 8, "agent_limt": 4}`, ""},
 		{budget, `{"limit": 9}`, `{"limit": 8, "colour": "red"}`, ""},
 	} {
 		for _, isFenced := range []bool{false, true} {
@@ -75,7 +81,7 @@ func TestAMisspeltFieldLiftsNothing(t *testing.T) {
 
 	// A retry gets its first answer, and a request for an older version 412, though either would now lift something.
 	for _, s := range []struct{ path, open, body, closed string }{
-		{matter, `{}`, `{"colour": "red"}`, restricted}, {budget, `{"limit": 1}`, `{"limit": 2, "colour": "red"}`, capped},
+		{matter, `{}`, `{"restriced": true}`, restricted}, {budget, `{"limit": 1}`, `{"limit": 2, "agent_limt": 1}`, capped},
 	} {
 		_, first := put(200, s.path, s.open)
 		put(200, s.path, s.body, "If-Match", first, "Idempotency-Key", "fenced")

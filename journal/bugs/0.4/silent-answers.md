@@ -23,7 +23,7 @@ The first build of 0.4, 5579637ab, lacks that path too, so today's clients take 
 ## A misspelt restriction
 
 `{"restriced": true}` lifted a matter's restriction, and `{"limit": 9, "agent_limt": 4}` removed a budget's cap for agents.
-A body now gets 400 if it has an unknown field, and leaves out one that now restricts. The fields of a `GET` count as known, so that its answer can be sent back with one taken out.
+A body now gets 400 if it leaves out a field that now restricts, and has an unknown one within a third of its letters. At first any unknown field counted, which refused `{"limit": 9, "note": "x"}` against the API's promise. So `{"private": true}` is ignored, and lifts a restriction. The fields of a `GET` count as known, so that its answer can be sent back with one taken out.
 The change names the version that was judged, so a restriction that comes meanwhile is not lifted. A keyed retry still gets its first answer.
 
 Refusing every unknown field would break the API. So a slip in a new matter's first `PUT`, or in a new wall's `names` or `groups`, is still ignored: it lifts nothing, though it restricts less than was meant.
