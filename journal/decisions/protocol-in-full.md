@@ -111,7 +111,7 @@ The code and the model cite these by number.
     `disk restore` marks a disk until it next installs a view. If all three sites are here, each on such a disk or a blank one, only the blank ones count as lost: the operator has given up all that came after the backup.
 11. **Quota.** Each view splits what is left of the shard's tokens, for every date, afresh among its members. A site spends only its own share.
 12. **Freshness.** The answer to a probe proves freshness only if the two incarnations are a quorum by having recovered: see [below](#freshness).
-13. **Timelines.** A replica enters a view only if that view's history has all that the replica knows to be committed: see [below](#overrides-and-timelines).
+13. **Timelines.** A replica enters a view only if that view's history has all that the replica knows to be committed, and has not leapt over its own view: see [below](#overrides-and-timelines).
 
 A view change that fails is simply abandoned. Its promises stand, so its participants cannot write until a later one succeeds.
 
@@ -129,7 +129,7 @@ The one exception is a site that has [retired](#retirement) another together wit
 
 ### When to propose, and with whom
 
-No committed entry depends on this section. The code is [`view/propose.go`](../../internal/core/view/propose.go).
+No committed entry depends on this section, but for one [wait](#overrides-and-timelines). The code is [`view/propose.go`](../../internal/core/view/propose.go).
 
 A replica's failure detector, [`health`](../../internal/core/health/health.go), grades each other site from its answers to probes. (A node has another, `liveness`, for its connections.)
 
@@ -297,7 +297,10 @@ A replica finds the last timeline that its own history shares with a later view'
   that ballot, and one has kept running, they ignore the restarted replica. It stops when it sees them both active. If all three have restarted, they wait, and `status` says why.
   Such a replica proposes no view of two with a running site that has not promised its ballot, even if it does not hear the third.
 - The registrations on a restarted replica's disk from another timeline fence nobody.
-- A view can also be forgotten on one timeline, and keep the highest ballot by a fast clock. An active replica can tell, since that view lacks its voters. No view is then formed with both.
+- Two voters can also forget a view on one timeline. Every view needs the promises of both, so a history has none between two ballots that one of them promised in a row. That is a **leap**.
+  Each promise has its maker's leaps since it last installed a view, and each view keeps 256 of its history's. A replica never enters a view that has leapt over its own ([why](../bugs/0.4/given-up-disks.md#5-no-site-that-knows-the-true-view-is-active)).
+- No view is proposed, but by an override, with a replica that may be from another history, until it has entered or promised the proposer's. That is one on another timeline, within a leap, or in another view since the proposer's view retired a site.
+- A blank disk's view is no reason to stop. Nor is one with no timeline or override that the replica's own history lacks, until both other sites are active in one view.
 
 ### Two bad disks
 

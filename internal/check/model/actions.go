@@ -28,6 +28,7 @@ type action struct {
 	entry     uint8     // vote
 	hearsay   bool      // vote: it only hears that the entry is committed
 	group     group     // coordinate
+	fast      bool      // coordinate: a participant's clock is fast
 	ballot    ballot    // promise, install
 	donor     uint8     // catchUp
 	disk      disk      // restart
@@ -60,7 +61,8 @@ func (m *Model) newViewChanges(s *state, out []action) []action {
 		return out
 	}
 	s.eachGroup(slots, func(g group) {
-		if _, highest, why := m.plan(s, g); why != "" || highest.round() >= lastRound {
+		change, highest, why := m.plan(s, g)
+		if why != "" || highest.round() >= lastRound {
 			return
 		}
 		// A coordinator uses only answers that it asked for after its own fingerprint last changed (rule 3).
@@ -69,8 +71,12 @@ func (m *Model) newViewChanges(s *state, out []action) []action {
 			coordinators &= s.askedStale
 		}
 		for slot := range uint8(running) {
-			if coordinators.has(slot) {
-				out = append(out, action{kind: coordinate, slot: slot, group: g})
+			if !coordinators.has(slot) {
+				continue
+			}
+			out = append(out, action{kind: coordinate, slot: slot, group: g})
+			if change.soleVoters && s.used.FastClocks < m.FastClocks {
+				out = append(out, action{kind: coordinate, slot: slot, group: g, fast: true})
 			}
 		}
 	})
@@ -141,7 +147,7 @@ func (m *Model) deliveries(s *state, slot uint8, out []action) []action {
 	}
 	for donor := range uint8(running) {
 		q := &s.slots[donor]
-		if s.used.CatchUps < m.CatchUps && q.site != p.site && q.viewOpen && q.view > p.view {
+		if s.used.CatchUps < m.CatchUps && q.site != p.site && q.viewOpen && q.view > p.view && (!q.viewLeaps.over(p.view) || m.Weakened == EnterAcrossALeap) {
 			out = append(out, action{kind: catchUp, slot: slot, donor: donor})
 		}
 	}
@@ -217,7 +223,7 @@ func (m *Model) perform(s *state, p *incarnation, a action) violation {
 		p.log |= only(a.entry)
 		return m.commit(s, m.promisedToLast(s, only(a.entry), only(p.site)|only(s.entries[a.entry].site)), p.view)
 	case coordinate:
-		m.coordinate(s, p, a.group)
+		m.coordinate(s, p, a.group, a.fast)
 	case promise:
 		m.promise(s, s.viewChange(a.ballot), p)
 	case install:

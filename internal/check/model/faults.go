@@ -114,6 +114,7 @@ func (m *Model) replace(s *state, site uint8, d disk, zombie bool) {
 	}
 	s.committed &^= p.known &^ p.log
 	p.installed, p.viewOpen, p.partners, p.known, p.resumedAt = 0, false, 0, 0, 0
+	p.leaps = leaps{}
 	if m.Weakened == TrustDisk && p.view != 0 {
 		p.installed, p.id = p.view, p.membership[site].incarnation
 		return

@@ -54,6 +54,7 @@ func (m *Model) catchUp(s *state, p, donor *incarnation) {
 	}
 	p.log |= donor.log & (s.committed | s.mayBeLost)
 	p.view, p.viewSites, p.viewDisks, p.viewOpen, p.known = donor.view, donor.viewSites, donor.viewDisks, true, 0
+	p.viewLeaps = donor.viewLeaps
 	s.used.CatchUps++
 }
 

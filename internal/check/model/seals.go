@@ -72,7 +72,7 @@ func (m *Model) resume(s *state, p *incarnation, use sealUse) {
 		s.badDisks |= only(site) // It is an old one, or has a twin.
 		s.mayBeStuck = true      // It may be fenced, and must then start again.
 	}
-	p.resumedAt = p.promised
+	p.resumedAt, p.leaps = p.promised, leaps{}
 	s.askedStale &^= only(site)
 	s.used.Resumptions++
 }

@@ -373,7 +373,7 @@ func (s *scenario) giveUp(c command) {
 		s.edits[letter].acked, s.edits[letter].base.givenUp = 0, true
 		return
 	}
-	for _, letter := range c.words[1] {
+	for _, letter := range strings.Join(c.words[1:], "") {
 		e := s.byRune[letter]
 		e.acked, e.shown = 0, false
 		d.acks = slices.DeleteFunc(d.acks, func(a ack) bool { return a.edit == e })

@@ -501,6 +501,7 @@ type View struct {
 	NoOps         []*View_NoOp           `protobuf:"bytes,11,rep,name=no_ops,json=noOps,proto3" json:"no_ops,omitempty"`
 	Forks         []*View_Fork           `protobuf:"bytes,12,rep,name=forks,proto3" json:"forks,omitempty"`
 	AllBack       bool                   `protobuf:"varint,13,opt,name=all_back,json=allBack,proto3" json:"all_back,omitempty"`
+	Leaps         []*View_Leap           `protobuf:"bytes,14,rep,name=leaps,proto3" json:"leaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -624,6 +625,13 @@ func (x *View) GetAllBack() bool {
 		return x.AllBack
 	}
 	return false
+}
+
+func (x *View) GetLeaps() []*View_Leap {
+	if x != nil {
+		return x.Leaps
+	}
+	return nil
 }
 
 // Proposal is passed on by the other participants, and an earlier build drops the fields that it does not know.
@@ -1577,6 +1585,58 @@ func (x *View_Fork) GetKept() []uint64 {
 	return nil
 }
 
+type View_Leap struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          *Ballot                `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	To            *Ballot                `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *View_Leap) Reset() {
+	*x = View_Leap{}
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *View_Leap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*View_Leap) ProtoMessage() {}
+
+func (x *View_Leap) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use View_Leap.ProtoReflect.Descriptor instead.
+func (*View_Leap) Descriptor() ([]byte, []int) {
+	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{5, 2}
+}
+
+func (x *View_Leap) GetFrom() *Ballot {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *View_Leap) GetTo() *Ballot {
+	if x != nil {
+		return x.To
+	}
+	return nil
+}
+
 type Proposal_Fingerprint struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Incarnation   uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
@@ -1591,7 +1651,7 @@ type Proposal_Fingerprint struct {
 
 func (x *Proposal_Fingerprint) Reset() {
 	*x = Proposal_Fingerprint{}
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[22]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1603,7 +1663,7 @@ func (x *Proposal_Fingerprint) String() string {
 func (*Proposal_Fingerprint) ProtoMessage() {}
 
 func (x *Proposal_Fingerprint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[22]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1673,13 +1733,14 @@ type Promises_Promise struct {
 	Backed        []uint64               `protobuf:"varint,10,rep,packed,name=backed,proto3" json:"backed,omitempty"`
 	TellsResumed  bool                   `protobuf:"varint,11,opt,name=tells_resumed,json=tellsResumed,proto3" json:"tells_resumed,omitempty"`
 	Resumed       bool                   `protobuf:"varint,12,opt,name=resumed,proto3" json:"resumed,omitempty"`
+	Leaps         []*View_Leap           `protobuf:"bytes,13,rep,name=leaps,proto3" json:"leaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Promises_Promise) Reset() {
 	*x = Promises_Promise{}
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[23]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1691,7 +1752,7 @@ func (x *Promises_Promise) String() string {
 func (*Promises_Promise) ProtoMessage() {}
 
 func (x *Promises_Promise) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[23]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1777,6 +1838,13 @@ func (x *Promises_Promise) GetResumed() bool {
 	return false
 }
 
+func (x *Promises_Promise) GetLeaps() []*View_Leap {
+	if x != nil {
+		return x.Leaps
+	}
+	return nil
+}
+
 var File_internal_core_pb_protocol_proto protoreflect.FileDescriptor
 
 const file_internal_core_pb_protocol_proto_rawDesc = "" +
@@ -1839,7 +1907,7 @@ const file_internal_core_pb_protocol_proto_rawDesc = "" +
 	"\amembers\x18\x01 \x01(\rR\amembers\x129\n" +
 	"\x05votes\x18\x02 \x03(\v2#.quillmesh.ViewState.LastHeard.VoteR\x05votes\x1a \n" +
 	"\x04Vote\x12\x18\n" +
-	"\aentries\x18\x01 \x03(\x04R\aentries\"\xb9\x04\n" +
+	"\aentries\x18\x01 \x03(\x04R\aentries\"\xb7\x05\n" +
 	"\x04View\x12)\n" +
 	"\x06ballot\x18\x01 \x01(\v2\x11.quillmesh.BallotR\x06ballot\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x18\n" +
@@ -1854,14 +1922,18 @@ const file_internal_core_pb_protocol_proto_rawDesc = "" +
 	" \x03(\x04R\roverrideStart\x12+\n" +
 	"\x06no_ops\x18\v \x03(\v2\x14.quillmesh.View.NoOpR\x05noOps\x12*\n" +
 	"\x05forks\x18\f \x03(\v2\x14.quillmesh.View.ForkR\x05forks\x12\x19\n" +
-	"\ball_back\x18\r \x01(\bR\aallBack\x1a,\n" +
+	"\ball_back\x18\r \x01(\bR\aallBack\x12*\n" +
+	"\x05leaps\x18\x0e \x03(\v2\x14.quillmesh.View.LeapR\x05leaps\x1a,\n" +
 	"\x04NoOp\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x1aU\n" +
 	"\x04Fork\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\aR\x04from\x12%\n" +
 	"\x04base\x18\x02 \x01(\v2\x11.quillmesh.BallotR\x04base\x12\x12\n" +
-	"\x04kept\x18\x03 \x03(\x04R\x04kept\"\xbe\x04\n" +
+	"\x04kept\x18\x03 \x03(\x04R\x04kept\x1aP\n" +
+	"\x04Leap\x12%\n" +
+	"\x04from\x18\x01 \x01(\v2\x11.quillmesh.BallotR\x04from\x12!\n" +
+	"\x02to\x18\x02 \x01(\v2\x11.quillmesh.BallotR\x02to\"\xbe\x04\n" +
 	"\bProposal\x12)\n" +
 	"\x06ballot\x18\x01 \x01(\v2\x11.quillmesh.BallotR\x06ballot\x12\x18\n" +
 	"\amembers\x18\x02 \x01(\rR\amembers\x12C\n" +
@@ -1883,10 +1955,10 @@ const file_internal_core_pb_protocol_proto_rawDesc = "" +
 	"\x05voted\x18\x02 \x03(\x04R\x05voted\x12\x1c\n" +
 	"\tcontinues\x18\x03 \x01(\rR\tcontinues\x12+\n" +
 	"\askipped\x18\x04 \x03(\v2\x11.quillmesh.BallotR\askipped\x12\x18\n" +
-	"\acounted\x18\x05 \x01(\x04R\acounted\"\xa5\x03\n" +
+	"\acounted\x18\x05 \x01(\x04R\acounted\"\xd1\x03\n" +
 	"\bPromises\x12/\n" +
 	"\bproposal\x18\x01 \x01(\v2\x13.quillmesh.ProposalR\bproposal\x127\n" +
-	"\bpromises\x18\x02 \x03(\v2\x1b.quillmesh.Promises.PromiseR\bpromises\x1a\xae\x02\n" +
+	"\bpromises\x18\x02 \x03(\v2\x1b.quillmesh.Promises.PromiseR\bpromises\x1a\xda\x02\n" +
 	"\aPromise\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12%\n" +
 	"\x04view\x18\x02 \x01(\v2\x11.quillmesh.BallotR\x04view\x12\x12\n" +
@@ -1899,7 +1971,8 @@ const file_internal_core_pb_protocol_proto_rawDesc = "" +
 	"\x06backed\x18\n" +
 	" \x03(\x04R\x06backed\x12#\n" +
 	"\rtells_resumed\x18\v \x01(\bR\ftellsResumed\x12\x18\n" +
-	"\aresumed\x18\f \x01(\bR\aresumedJ\x04\b\x04\x10\x05J\x04\b\x06\x10\a\"4\n" +
+	"\aresumed\x18\f \x01(\bR\aresumed\x12*\n" +
+	"\x05leaps\x18\r \x03(\v2\x14.quillmesh.View.LeapR\x05leapsJ\x04\b\x04\x10\x05J\x04\b\x06\x10\a\"4\n" +
 	"\aRefusal\x12)\n" +
 	"\x06ballot\x18\x01 \x01(\v2\x11.quillmesh.BallotR\x06ballot\"\xec\x01\n" +
 	"\aHandoff\x12&\n" +
@@ -1936,7 +2009,7 @@ func file_internal_core_pb_protocol_proto_rawDescGZIP() []byte {
 	return file_internal_core_pb_protocol_proto_rawDescData
 }
 
-var file_internal_core_pb_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_internal_core_pb_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_internal_core_pb_protocol_proto_goTypes = []any{
 	(*Ballot)(nil),                   // 0: quillmesh.Ballot
 	(*Registration)(nil),             // 1: quillmesh.Registration
@@ -1960,8 +2033,9 @@ var file_internal_core_pb_protocol_proto_goTypes = []any{
 	(*ViewState_LastHeard_Vote)(nil), // 19: quillmesh.ViewState.LastHeard.Vote
 	(*View_NoOp)(nil),                // 20: quillmesh.View.NoOp
 	(*View_Fork)(nil),                // 21: quillmesh.View.Fork
-	(*Proposal_Fingerprint)(nil),     // 22: quillmesh.Proposal.Fingerprint
-	(*Promises_Promise)(nil),         // 23: quillmesh.Promises.Promise
+	(*View_Leap)(nil),                // 22: quillmesh.View.Leap
+	(*Proposal_Fingerprint)(nil),     // 23: quillmesh.Proposal.Fingerprint
+	(*Promises_Promise)(nil),         // 24: quillmesh.Promises.Promise
 }
 var file_internal_core_pb_protocol_proto_depIdxs = []int32{
 	0,  // 0: quillmesh.Registration.since:type_name -> quillmesh.Ballot
@@ -1984,37 +2058,41 @@ var file_internal_core_pb_protocol_proto_depIdxs = []int32{
 	0,  // 17: quillmesh.View.override:type_name -> quillmesh.Ballot
 	20, // 18: quillmesh.View.no_ops:type_name -> quillmesh.View.NoOp
 	21, // 19: quillmesh.View.forks:type_name -> quillmesh.View.Fork
-	0,  // 20: quillmesh.Proposal.ballot:type_name -> quillmesh.Ballot
-	22, // 21: quillmesh.Proposal.fingerprints:type_name -> quillmesh.Proposal.Fingerprint
-	1,  // 22: quillmesh.Proposal.registrations:type_name -> quillmesh.Registration
-	2,  // 23: quillmesh.Proposal.voters:type_name -> quillmesh.Voters
-	0,  // 24: quillmesh.Votes.view:type_name -> quillmesh.Ballot
-	0,  // 25: quillmesh.Votes.skipped:type_name -> quillmesh.Ballot
-	6,  // 26: quillmesh.Promises.proposal:type_name -> quillmesh.Proposal
-	23, // 27: quillmesh.Promises.promises:type_name -> quillmesh.Promises.Promise
-	0,  // 28: quillmesh.Refusal.ballot:type_name -> quillmesh.Ballot
-	7,  // 29: quillmesh.Handoff.votes:type_name -> quillmesh.Votes
-	4,  // 30: quillmesh.Handoff.state:type_name -> quillmesh.ViewState
-	5,  // 31: quillmesh.Handoff.view:type_name -> quillmesh.View
-	0,  // 32: quillmesh.Fetch.view:type_name -> quillmesh.Ballot
-	5,  // 33: quillmesh.UpdateExtension.view:type_name -> quillmesh.View
-	0,  // 34: quillmesh.Speculative.ballot:type_name -> quillmesh.Ballot
-	0,  // 35: quillmesh.Speculative.base:type_name -> quillmesh.Ballot
-	4,  // 36: quillmesh.Status.state:type_name -> quillmesh.ViewState
-	0,  // 37: quillmesh.HardState.Owed.view:type_name -> quillmesh.Ballot
-	0,  // 38: quillmesh.HardState.Sighting.view:type_name -> quillmesh.Ballot
-	19, // 39: quillmesh.ViewState.LastHeard.votes:type_name -> quillmesh.ViewState.LastHeard.Vote
-	0,  // 40: quillmesh.View.Fork.base:type_name -> quillmesh.Ballot
-	0,  // 41: quillmesh.Proposal.Fingerprint.promised:type_name -> quillmesh.Ballot
-	0,  // 42: quillmesh.Proposal.Fingerprint.installed:type_name -> quillmesh.Ballot
-	0,  // 43: quillmesh.Proposal.Fingerprint.voters:type_name -> quillmesh.Ballot
-	0,  // 44: quillmesh.Promises.Promise.view:type_name -> quillmesh.Ballot
-	7,  // 45: quillmesh.Promises.Promise.votes:type_name -> quillmesh.Votes
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	22, // 20: quillmesh.View.leaps:type_name -> quillmesh.View.Leap
+	0,  // 21: quillmesh.Proposal.ballot:type_name -> quillmesh.Ballot
+	23, // 22: quillmesh.Proposal.fingerprints:type_name -> quillmesh.Proposal.Fingerprint
+	1,  // 23: quillmesh.Proposal.registrations:type_name -> quillmesh.Registration
+	2,  // 24: quillmesh.Proposal.voters:type_name -> quillmesh.Voters
+	0,  // 25: quillmesh.Votes.view:type_name -> quillmesh.Ballot
+	0,  // 26: quillmesh.Votes.skipped:type_name -> quillmesh.Ballot
+	6,  // 27: quillmesh.Promises.proposal:type_name -> quillmesh.Proposal
+	24, // 28: quillmesh.Promises.promises:type_name -> quillmesh.Promises.Promise
+	0,  // 29: quillmesh.Refusal.ballot:type_name -> quillmesh.Ballot
+	7,  // 30: quillmesh.Handoff.votes:type_name -> quillmesh.Votes
+	4,  // 31: quillmesh.Handoff.state:type_name -> quillmesh.ViewState
+	5,  // 32: quillmesh.Handoff.view:type_name -> quillmesh.View
+	0,  // 33: quillmesh.Fetch.view:type_name -> quillmesh.Ballot
+	5,  // 34: quillmesh.UpdateExtension.view:type_name -> quillmesh.View
+	0,  // 35: quillmesh.Speculative.ballot:type_name -> quillmesh.Ballot
+	0,  // 36: quillmesh.Speculative.base:type_name -> quillmesh.Ballot
+	4,  // 37: quillmesh.Status.state:type_name -> quillmesh.ViewState
+	0,  // 38: quillmesh.HardState.Owed.view:type_name -> quillmesh.Ballot
+	0,  // 39: quillmesh.HardState.Sighting.view:type_name -> quillmesh.Ballot
+	19, // 40: quillmesh.ViewState.LastHeard.votes:type_name -> quillmesh.ViewState.LastHeard.Vote
+	0,  // 41: quillmesh.View.Fork.base:type_name -> quillmesh.Ballot
+	0,  // 42: quillmesh.View.Leap.from:type_name -> quillmesh.Ballot
+	0,  // 43: quillmesh.View.Leap.to:type_name -> quillmesh.Ballot
+	0,  // 44: quillmesh.Proposal.Fingerprint.promised:type_name -> quillmesh.Ballot
+	0,  // 45: quillmesh.Proposal.Fingerprint.installed:type_name -> quillmesh.Ballot
+	0,  // 46: quillmesh.Proposal.Fingerprint.voters:type_name -> quillmesh.Ballot
+	0,  // 47: quillmesh.Promises.Promise.view:type_name -> quillmesh.Ballot
+	7,  // 48: quillmesh.Promises.Promise.votes:type_name -> quillmesh.Votes
+	22, // 49: quillmesh.Promises.Promise.leaps:type_name -> quillmesh.View.Leap
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_pb_protocol_proto_init() }
@@ -2028,7 +2106,7 @@ func file_internal_core_pb_protocol_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_pb_protocol_proto_rawDesc), len(file_internal_core_pb_protocol_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -21,6 +21,7 @@ type change struct {
 
 	attempts int      // view changes since a view was last open here
 	skipped  []Ballot // the last few that were promised since the last install
+	leaps    []Leap   // of those
 }
 
 const maxSkipped = 16
@@ -47,6 +48,7 @@ func (m *Machine) Promise(p *Proposal, working bool) {
 		panic(fmt.Sprintf("view: %+v may not promise %+v", m.state, p))
 	}
 	witnesses := m.Witnesses() & p.comingFrom(m.current.Ballot)
+	leaps := withLeaps(m.change.leaps, m.state.leapTo(site, p)...)
 	m.state.promise(p)
 
 	var continues mesh.SiteSet
@@ -57,12 +59,12 @@ func (m *Machine) Promise(p *Proposal, working bool) {
 	own := Promise{View: m.current.Ballot, Held: logs.Held(), Known: logs.VotedByTwo(), Votes: m.votes()}
 	own.Backs, own.AllBacked, own.Backed = true, m.current.AllBack, logs.Backed()
 	own.Votes.Continues = continues
-	own.TellsResumed, own.Resumed = true, m.state.Resumed != 0
+	own.TellsResumed, own.Resumed, own.Leaps = true, m.state.Resumed != 0, leaps
 
 	promises, last := &Promises{Proposal: p}, m.change
 	m.change = change{
 		promises: promises, began: m.now(), continues: continues, witnesses: witnesses, attempts: last.attempts + 1,
-		skipped: append(last.skipped[max(0, len(last.skipped)-maxSkipped):], p.Ballot),
+		skipped: append(last.skipped[max(0, len(last.skipped)-maxSkipped):], p.Ballot), leaps: leaps,
 	}
 	m.proposer.wantedSince = mesh.Moment{}
 	m.save(func() {
@@ -204,7 +206,7 @@ func (m *Machine) Install() bool {
 	}
 	m.state.install(m.change.promises.Proposal)
 	m.noteSightings(m.change.promises.Proposal)
-	m.change.skipped, m.retirement.overriding = nil, mesh.Moment{}
+	m.change.skipped, m.change.leaps, m.retirement.overriding = nil, nil, mesh.Moment{}
 	m.save(nil)
 	return true
 }

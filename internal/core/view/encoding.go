@@ -158,12 +158,26 @@ func StateFromProto(m *pb.ViewState) (State, error) {
 	return s, d.Err()
 }
 
+func leapsProto(leaps []Leap) (list []*pb.View_Leap) {
+	for _, leap := range leaps {
+		list = append(list, &pb.View_Leap{From: leap.From.Proto(), To: leap.To.Proto()})
+	}
+	return list
+}
+
+func leapsOf(list []*pb.View_Leap) (leaps []Leap) {
+	for _, m := range list {
+		leaps = append(leaps, Leap{ballotOf(m.GetFrom()), ballotOf(m.GetTo())})
+	}
+	return leaps
+}
+
 // Proto shares no memory with the view.
 func (v View) Proto() *pb.View {
 	m := &pb.View{
 		Ballot: v.Ballot.Proto(), Number: v.Number, Members: uint32(v.Members), Base: v.Base.Proto(), Start: pb.Numbers(v.Start),
 		Secret: v.Secret[:], Timeline: uint32(v.Timeline), Disks: v.Disks[:], Override: v.Override.Proto(), OverrideStart: pb.Numbers(v.OverrideStart),
-		AllBack: v.AllBack,
+		AllBack: v.AllBack, Leaps: leapsProto(v.Leaps),
 	}
 	for _, dot := range v.NoOps {
 		m.NoOps = append(m.NoOps, &pb.View_NoOp{Site: uint32(dot.Site), Seq: dot.Seq})
@@ -179,6 +193,7 @@ func (d *decoder) view(m *pb.View) View {
 		Ballot: ballotOf(m.GetBallot()), Number: m.GetNumber(), Members: d.SiteSet(m.GetMembers()), Base: ballotOf(m.GetBase()),
 		Start: pb.Vector(m.GetStart()), Secret: secretOf(m.GetSecret()), Timeline: Timeline(m.GetTimeline()), Disks: disksOf(m.GetDisks()),
 		Override: ballotOf(m.GetOverride()), OverrideStart: pb.Vector(m.GetOverrideStart()), AllBack: m.GetAllBack(),
+		Leaps: leapsOf(m.GetLeaps()),
 	}
 	for _, noOp := range m.GetNoOps() {
 		v.NoOps = append(v.NoOps, shardlog.Dot{Site: d.Site(noOp.GetSite()), Seq: noOp.GetSeq()})
@@ -250,7 +265,7 @@ func (p *Promises) Write(w *wire.Writer) {
 			Site: uint32(s), View: promise.View.Proto(), Held: pb.Numbers(promise.Held),
 			Votes: promise.Votes.proto(), Known: pb.Numbers(promise.Known),
 			Backs: promise.Backs, AllBacked: promise.AllBacked, Backed: pb.Numbers(promise.Backed),
-			TellsResumed: promise.TellsResumed, Resumed: promise.Resumed,
+			TellsResumed: promise.TellsResumed, Resumed: promise.Resumed, Leaps: leapsProto(promise.Leaps),
 		})
 	}
 	pb.Write(w, m)
@@ -266,7 +281,7 @@ func ReadPromises(r *wire.Reader) Promises {
 			View: ballotOf(promise.GetView()), Held: pb.Vector(promise.GetHeld()),
 			Votes: d.votes(promise.GetVotes()), Known: pb.Vector(promise.GetKnown()),
 			Backs: promise.GetBacks(), AllBacked: promise.GetAllBacked(), Backed: pb.Vector(promise.GetBacked()),
-			TellsResumed: promise.GetTellsResumed(), Resumed: promise.GetResumed(),
+			TellsResumed: promise.GetTellsResumed(), Resumed: promise.GetResumed(), Leaps: leapsOf(promise.GetLeaps()),
 		})
 	}
 	if d.Err() != nil || p.From&^p.Proposal.Members != 0 {

@@ -19,6 +19,7 @@ type View struct {
 	Secret   Secret
 	Timeline Timeline
 	Forks    []Fork // the latest, oldest first
+	Leaps    []Leap // the latest of this history
 	Disks    Disks
 	AllBack  bool // it has three members, and each Backs
 	// The last override may have cut committed entries. A disk from before it
@@ -40,6 +41,8 @@ type Promise struct {
 
 	Resumed      bool // on a seal, since it last installed a view
 	TellsResumed bool // its build reads and sets Resumed, which those before 0.4 do not
+
+	Leaps []Leap // since it last installed a view, as far as this process knows
 }
 
 // Votes is what a site has voted for, as far as one of its incarnations knows.
@@ -106,6 +109,7 @@ func (p *Promises) next(base *View, start mesh.Vector) View {
 	}
 	for s := range proposal.Members.All() {
 		next.Disks[s] = proposal.Registrations[s].Disk
+		next.Leaps = withLeaps(next.Leaps, p.Of[s].Leaps...)
 	}
 	if proposal.beginsTimeline() || p.mayForgetAView() {
 		next.forkFrom(base, Timeline(proposal.digest()))

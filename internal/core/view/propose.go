@@ -22,7 +22,7 @@ import (
 // The method welcome says who is worth waiting for. That is where invitees starts from, and it also decides
 // which invitations to refuse (leavesOutWelcomeMember), and when to stop waiting for a promise (givenUp).
 //
-// No committed entry depends on any of this.
+// No committed entry depends on any of this, but for awaitsEntering.
 
 // proposer is what the rule remembers.
 type proposer struct {
@@ -63,7 +63,7 @@ func (m *Machine) Propose(caughtUp bool) *Proposal {
 	if p.wantedSince.IsZero() {
 		p.wantedSince, p.backoff = m.now(), m.drawBackoff()
 	}
-	if m.since(p.wantedSince) < p.backoff || !m.statesAreCurrent(sites) || m.wouldInterruptPair(sites) {
+	if m.since(p.wantedSince) < p.backoff || !m.statesAreCurrent(sites) || m.awaitsEntering(sites) || m.wouldInterruptPair(sites) {
 		return nil
 	}
 	proposal, err := m.plan(sites)

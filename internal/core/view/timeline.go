@@ -30,22 +30,6 @@ func (p *Promises) mayForgetAView() bool {
 	return may
 }
 
-// hasBranched reports whether the newest view outranks an active replica's only by a fast clock, on one timeline.
-// A view learns the voters of all those before it, so one that lacks the active replica's does not descend from its view.
-// That is left when a view was forgotten where mayForgetAView does not hold, and to go on from it would lose edits.
-// Only an active replica can tell: any other may have its voters from a view change that failed, or from its partner.
-func (r *request) hasBranched() bool {
-	newest := r.newest()
-	for s := range r.members.All() {
-		other := &r.states[s]
-		isOutranked := other.Timeline == newest.Timeline && other.Installed.Less(newest.DiskInstalled)
-		if other.active() && isOutranked && newest.Voters.Since.Less(other.Voters.Since) {
-			return true
-		}
-	}
-	return false
-}
-
 // Fork is where a view's history left an earlier timeline.
 type Fork struct {
 	From Timeline
@@ -182,7 +166,7 @@ func (m *Machine) Abandons(next *View) bool {
 }
 
 func (m *Machine) dropsCommitted(next *View) bool {
-	return !m.current.sharedWith(next).Includes(m.mayBeCommitted(next))
+	return next.leapsOver(m.current.Ballot) || !m.current.sharedWith(next).Includes(m.mayBeCommitted(next))
 }
 
 // OnlyErasedAhead reports whether all that keeps this replica out of the later view is an erasure which that may have undone.
@@ -217,10 +201,19 @@ func (m *Machine) mayBeCommitted(next *View) mesh.Vector {
 func (m *Machine) Abandoned() bool {
 	first, second := m.bothOthers()
 	if m.Diverged() {
-		return m.current.Ballot.Less(first.state.View) && m.current.Ballot.Less(second.state.View)
+		// A blank disk only repeats the view that it has copied.
+		hasGoneOn := func(s *State) bool { return s.Whole && m.current.Ballot.Less(s.View) }
+		bothWork := first.state.active() && second.state.active() && first.state.View == second.state.View
+		return hasGoneOn(&first.state) && hasGoneOn(&second.state) && (bothWork || m.later.gaveUp(&m.current))
 	}
 	askedSince := min(first.askedAt.Instant(), second.askedAt.Instant()) > m.proposer.enteredAt.Instant()
 	return askedSince && first.state.active() && second.state.active() && m.isOutvoted()
+}
+
+// gaveUp reports whether v's history has had a timeline or an override that another's has not.
+// If not, and they differ, it is v that may have been forgotten, and has the higher ballot only by a fast clock.
+func (v *View) gaveUp(other *View) bool {
+	return !other.Follows(other.Timeline, v.Timeline) || other.Ballot.Less(v.Override)
 }
 
 // Diverged reports whether another site is in a later view that this replica can never enter.

@@ -29,7 +29,7 @@ The model has no fast clocks beside two bad disks, so it cannot show the bug. We
 
 That copy of the rule is not kept in the model, where it would never act. Nor did the rule act in some 900 fresh runs of the simulator.
 
-**Left.** By reading, the loss is still possible if no site that knows the true view is active when the second machine returns. No run showed it.
+That rule was too narrow, and [part 5](#5-no-site-that-knows-the-true-view-is-active) has replaced it.
 
 ## 3. Waits
 
@@ -44,10 +44,51 @@ Both runs pass the whole audit once the disk is set aside, as a node does. On re
 
 Seed 341100361, which fails at 624dc21e too, was the same disk behind trimmed logs. It fetched no entries, so nobody sent it the later view. It refused 160 snapshots in 30 s, and never stopped or became ready. It now takes note of a snapshot's view as it refuses that.
 
+## 5. No site that knows the true view is active
+
+We had left this as a loss by reading only. It was real. We staged the return of the second machine in 180 ways: with and without a timeline, and with B and C each running, restarted or blank.
+Then we drew 600 runs with two to six further faults. In each, an edit x is acknowledged after the first return, and one site that has x keeps its disk.
+
+| | 5579637a | now |
+| --- | --- | --- |
+| of 180 stagings, lost x or gave a stale fresh read | 15 | 0 |
+| of 600 drawn runs | 99 | 0 |
+| of all 780, B or C stopped as "given up" | 265 | 0 |
+
+There were three ways to a wrong answer.
+
+- **A blank B copies the second machine's view.** C can never enter that, but promised before it had seen it. A and B then opened a view without x. That happened even with C active, and a timeline begun.
+- **A's paused first process takes a blank B back while C is still retired.** Both histories then have the same voters and the same timeline. B entered the other's view as soon as its logs were the longer, and all three went on without x.
+- **With true clocks**, the second machine entered the true view in the same way. It kept its own edits in the places of others.
+
+### The rule
+
+Every view needs the promises of both voters. So if one of them promised two ballots in a row, its history has no view in between. Views record such **leaps**, and a replica never enters a view that has leapt over its own.
+A replica that may be from another history must enter before it is invited, since only it can tell. It no longer stops on the word of a blank disk, or for a view that may itself be the forgotten one.
+
+The two histories are mirror images, so no site chooses between them: writes wait, which is `fast-disk-1`. The fields are optional, and need no format. A view gains a leap only in a view change beside a retired site.
+
+| option | |
+| --- | --- |
+| Each view records its voters' ballot, so that a restarted replica can tell too | Misses the second way, where the voters are the same. |
+| Each view lists its ancestors | A view that never opened is rightly bypassed, and a restarted disk cannot always tell whether its own had opened. |
+| Only the leap from the participants' last promise | Loses x in the model if the second machine's first view change fails: `OnlyTheLastLeap`. |
+| Leaps only in views of two | Misses the third way. |
+| Every participant must first enter the newest view | Changed the course of two scenarios with no bad disk. So only a doubtful one must. |
+| **Leaps, and doubtful participants enter first** | Chosen. |
+
+The model now has fast clocks beside two bad disks, and leaps. `TestASiteReturnsToAMachineWithAFastClock` searches 52,239 states, and loses an edit without any one of the rule's three parts.
+Its walks with one bad disk check that the rule never acts. It still has no timelines, and no paused process beside two bad disks, so the rest is checked by the simulator alone.
+
+### What is left
+
+- A view that an earlier build made has no leaps. Only the lengths of the logs, or a timeline, then keep a replica out. The same holds once 256 later leaps of the clock have displaced the one that matters.
+- A paused process that comes back beside a blank disk is two bad disks. The second machine's own edits are lost, as in known-22. No timeline begins, so the name of such a version can come to stand for another text.
+
 ## Wrong guesses
 
 Our first stand-in for the node wiped every disk that stopped as abandoned, and so lost edits in three more runs. A real node waits until the other two share a timeline.
 
 ## Tests
 
-The scenarios `timeline-given-up-beside-one-site`, `fast-clock-outranks-a-running-site` and `timeline-given-up-behind-a-snapshot` each fail without their fix, and have a mutant. `timeline-begun-without-a-disk` shows that part 4 loses nothing.
+The scenarios `timeline-given-up-beside-one-site`, `fast-clock-outranks-a-running-site` and `timeline-given-up-behind-a-snapshot` each fail without their fix, and have a mutant. So do the three scenarios `forgotten-view-*`. `timeline-begun-without-a-disk` shows that part 4 loses nothing.

@@ -1,0 +1,65 @@
+package view
+
+import (
+	"slices"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// This file keeps apart histories that have forked with no new timeline (rule 13). Two bad disks can make two voters
+// forget a view. A disk that has it may come back, even with the highest ballot if its machine had a fast clock.
+
+// Leap is two ballots that one of two voters promised in a row. Every view needs the promises of both voters,
+// so this history has none in between. A disk whose view lies there is from another.
+type Leap struct{ From, To Ballot }
+
+// maxLeaps bounds a view's size, as maxForks does.
+const maxLeaps = 256
+
+func (v *View) leapsOver(view Ballot) bool {
+	return slices.ContainsFunc(v.Leaps, func(l Leap) bool { return l.From.Less(view) && view.Less(l.To) })
+}
+
+// leapTo is the leap that an incarnation makes by promising p, if it is one of two voters and has forgotten no promise.
+func (s *State) leapTo(site mesh.Site, p *Proposal) []Leap {
+	isOfTwo := s.Voters.Sites == s.Pledge && s.Pledge.Has(site) && !s.Installed.Less(s.Voters.Since)
+	if !isOfTwo || !p.recovered(site, s) {
+		return nil
+	}
+	return []Leap{{s.Promised, p.Ballot}}
+}
+
+// withLeaps adds later leaps to earlier ones. If there are too many, it first forgets those that no clock has widened.
+func withLeaps(earlier []Leap, later ...Leap) []Leap {
+	all := slices.Clone(earlier)
+	for _, leap := range later {
+		if !slices.Contains(all, leap) {
+			all = append(all, leap)
+		}
+	}
+	for len(all) > maxLeaps {
+		i := max(0, slices.IndexFunc(all[:maxLeaps], func(l Leap) bool { return l.To.Round-l.From.Round <= 1 }))
+		all = slices.Delete(all, i, i+1)
+	}
+	return all
+}
+
+// awaitsEntering reports whether a site may be from another history than this replica's, and has yet to show that it is not, by entering its view.
+// If it promised first, the other two could open a view without what it has committed.
+func (m *Machine) awaitsEntering(sites mesh.SiteSet) bool {
+	r, own := m.request(sites), &m.current
+	for s := range sites.All() {
+		theirs := &r.states[s]
+		if theirs.View.IsZero() || theirs.View == own.Ballot || theirs.Promised == own.Ballot {
+			continue
+		}
+		// The views of earlier builds have no leaps. But any that was forgotten on one timeline came after a retirement.
+		followsARetirement := slices.ContainsFunc(r.states[:], func(voter State) bool {
+			return voter.View == own.Ballot && voter.Voters.Sites.Len() == 2 && voter.Voters.Since.Less(theirs.View)
+		})
+		if theirs.Timeline != own.Timeline || own.leapsOver(theirs.View) || followsARetirement {
+			return !r.override
+		}
+	}
+	return false
+}
