@@ -102,7 +102,7 @@ var mutants = []mutant{
 	one("abandoned-disk-joins", "core/view/timeline.go", "return mayUndoErasure || m.dropsCommitted(next)", "return mayUndoErasure"),
 	one("forks-are-forgotten", "core/view/timeline.go", "if !base.Ballot.IsZero() {", "if false {"),
 	one("highest-ballot-of-any-timeline", "core/view/timeline.go", "return oneKeptRunning && ", "return false && oneKeptRunning && "),
-	one("one-site-abandons-another", "core/view/timeline.go", "Less(first.state.View) && m.current", "Less(first.state.View) || m.current"),
+	one("one-site-abandons-another", "core/view/timeline.go", "hasGoneOn(&first.state) && hasGoneOn(&second.state) && (bothWork || m.later.gaveUp(&m.current))", "hasGoneOn(&first.state) || hasGoneOn(&second.state) || bothWork"),
 	all("restarted-voters-pair",
 		change{"core/view/proposal.go", "p.Voters.Sites && anyRecovered", "p.Voters.Sites && (anyRecovered || true)"},
 		change{"core/view/propose.go", "return oneKeptRunning && ", "return (oneKeptRunning || true) && "}),
