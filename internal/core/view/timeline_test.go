@@ -95,3 +95,17 @@ func TestADiskThatErasedOnHearsayIsKeptOnlyIfItHasWhatTheOtherTimelineLacks(t *t
 		}
 	}
 }
+
+func TestABlankDiskThatHasCopiedAViewGivesUpNoHistory(t *testing.T) {
+	for _, isWhole := range []bool{false, true} {
+		s := founded(t).restart(c)
+		s.held = mesh.Vector{5, 5, 6}
+		next := restored(*s.Current(), s.Current().Ballot.Round+1, 5)
+		s.HeardOf(&next)
+		s.others[a].state = State{View: next.Ballot, HardState: HardState{Whole: true}}
+		s.others[b].state = State{View: next.Ballot, HardState: HardState{Whole: isWhole}}
+		if s.Abandoned() != isWhole {
+			t.Errorf("B's disk is whole: %v, and C stops: %v", isWhole, s.Abandoned())
+		}
+	}
+}
