@@ -297,7 +297,7 @@ A replica finds the last timeline that its own history shares with a later view'
   that ballot, and one has kept running, they ignore the restarted replica. It stops when it sees them both active. If all three have restarted, they wait, and `status` says why.
   Such a replica proposes no view of two with a running site that has not promised its ballot, even if it does not hear the third.
 - The registrations on a restarted replica's disk from another timeline fence nobody.
-- Two voters can also forget a view on one timeline. Every view needs the promises of both, so a history has none between two ballots that one of them promised in a row. That is a **leap**.
+- Two voters can also forget a view on one timeline. Every view needs the promises of both, so a history has none between two ballots that one of them promised in a row. That is a **leap**. It ends with its era, since an override needs no such promise.
   Each promise has its maker's leaps since it last installed a view, and each view keeps 256 of its history's. A replica never enters a view that has leapt over its own ([why](../bugs/0.4/given-up-disks.md#5-no-site-that-knows-the-true-view-is-active)).
 - No view is proposed, but by an override, with a replica that may be from another history, until it has entered or promised the proposer's. That is one on another timeline, within a leap, or in another view since the proposer's view retired a site.
 - A blank disk's view is no reason to stop. Nor is one with no timeline or override that the replica's own history lacks, until both other sites are active in one view.

@@ -26,6 +26,9 @@ func (s *State) leapTo(site mesh.Site, p *Proposal) []Leap {
 	if !isOfTwo || !p.recovered(site, s) {
 		return nil
 	}
+	if nextEra := (Ballot{Round: (s.Promised.Round/era + 1) * era}); nextEra.Less(p.Ballot) {
+		return []Leap{{s.Promised, nextEra}} // An override begins an era, and may have done without this voter.
+	}
 	return []Leap{{s.Promised, p.Ballot}}
 }
 
