@@ -163,6 +163,7 @@ var mutants = []mutant{
 	one("fast-clock-outranks", "core/view/propose.go", " || m.awaitsEntering(sites)", ""),
 	one("view-is-entered-across-a-leap", "core/view/timeline.go", "next.leapsOver(m.current.Ballot) || ", ""),
 	one("leap-covers-an-override", "core/view/leaps.go", "nextEra.Less(p.Ballot)", "false"),
+	one("half-an-override-leaps", "core/view/leaps.go", " || !m.partnerIsPledged()", ""),
 	one("blank-disk-gives-up-a-history", "core/view/timeline.go", "s.Whole && m.current", "m.current"),
 	one("forgotten-view-gives-up-a-history", "core/view/timeline.go", "(bothWork || m.later.gaveUp(&m.current))", "(bothWork || true)"),
 	one("given-up-disk-asks-for-ever", "core/replica/checkpoint.go", "if r.view.Abandons(next) {", "if false {"),

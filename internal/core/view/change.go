@@ -48,7 +48,7 @@ func (m *Machine) Promise(p *Proposal, working bool) {
 		panic(fmt.Sprintf("view: %+v may not promise %+v", m.state, p))
 	}
 	witnesses := m.Witnesses() & p.comingFrom(m.current.Ballot)
-	leaps := withLeaps(m.change.leaps, m.state.leapTo(site, p)...)
+	leaps := withLeaps(m.change.leaps, m.leapTo(p)...)
 	m.state.promise(p)
 
 	var continues mesh.SiteSet

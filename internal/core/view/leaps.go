@@ -21,15 +21,22 @@ func (v *View) leapsOver(view Ballot) bool {
 }
 
 // leapTo is the leap that an incarnation makes by promising p, if it is one of two voters and has forgotten no promise.
-func (s *State) leapTo(site mesh.Site, p *Proposal) []Leap {
+func (m *Machine) leapTo(p *Proposal) []Leap {
+	s, site := &m.state, m.config.Site
 	isOfTwo := s.Voters.Sites == s.Pledge && s.Pledge.Has(site) && !s.Installed.Less(s.Voters.Since)
-	if !isOfTwo || !p.recovered(site, s) {
+	if !isOfTwo || !m.partnerIsPledged() || !p.recovered(site, s) {
 		return nil
 	}
 	if nextEra := (Ballot{Round: (s.Promised.Round/era + 1) * era}); nextEra.Less(p.Ballot) {
 		return []Leap{{s.Promised, nextEra}} // An override begins an era, and may have done without this voter.
 	}
 	return []Leap{{s.Promised, p.Ballot}}
+}
+
+// partnerIsPledged is for one of two voters. A retirement waits for both pledges. But an override names its voters at once,
+// and one that has not installed its view may still pair with the site that it left out.
+func (m *Machine) partnerIsPledged() bool {
+	return m.state.Voters.Since.Round < era || m.current.Members == m.state.Pledge && m.config.Logs.Open()
 }
 
 // withLeaps adds later leaps to earlier ones. If there are too many, it first forgets those that no clock has widened.

@@ -80,7 +80,7 @@ The two histories are mirror images, so no site chooses between them: writes wai
 The model now has fast clocks beside two bad disks, and leaps. `TestASiteReturnsToAMachineWithAFastClock` searches 52,239 states, and loses an edit without any one of the rule's three parts.
 Its walks with one bad disk check that the rule never acts. It still has no timelines, and no paused process beside two bad disks, so the rest is checked by the simulator alone.
 
-An independent check found that an override needs no promise of the voter that it leaves out. When that voter returned, its leap covered the override's view, and no site could enter the next: 120 of 180 stagings stuck for ever. The model has no overrides. A leap now ends with its era (`override-of-a-voter-that-returns`).
+An independent check found that an override needs no promise of the voter that it leaves out. When that voter returned, its leap covered the override's view, and no site could enter the next: 120 of 180 stagings stuck for ever. The model has no overrides. A leap now ends with its era (`override-of-a-voter-that-returns`). One of 500 drawn overrides then stuck in another way: only one site had installed the override, and its partner paired with the third. So after an override a voter leaps only from a view that has opened (`override-that-only-one-site-installs`).
 
 ### What is left
 
