@@ -99,9 +99,9 @@ sim:
 liveness:
 	go test ./internal/check/sim -run 'StayFresh|CostsNoAvailability' -timeout 0 -failures 1000 -seeds 100000 $(SIM)
 
-# Takes out one safety rule at a time, and prints what notices.
+# Takes out one safety rule at a time, and prints what notices. RECORD=1 keeps that, to try it first the next time. ONLY chooses among the simulator's mutants.
 mutants:
-	go test ./internal/check/sim -run Mutants -timeout 0 -v -mutants 2000
+	go test ./internal/check/sim -run 'Mutants/$(value ONLY)' -timeout 0 -v -mutants 2000 $(if $(RECORD),-record)
 	go test ./internal/core/sheet -run Mutants -timeout 0 -v -mutants
 	go test ./internal/node/seal -run Mutants -v -mutants
 

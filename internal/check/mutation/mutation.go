@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -21,11 +22,7 @@ func (s Sources) Replace(t testing.TB, file, from, to string) {
 		t.Fatal(err)
 	}
 	if s[path] == "" {
-		source, err := os.ReadFile(path)
-		if err != nil {
-			t.Fatal(err)
-		}
-		s[path] = string(source)
+		s[path] = read(t, path)
 	}
 	if n := strings.Count(s[path], from); n != 1 {
 		t.Errorf("%s has %d of %q: bring the mutant up to date, and run make mutants", file, n, from)
@@ -48,4 +45,14 @@ func (s Sources) Overlay(t testing.TB) string {
 	}
 	list, _ := json.Marshal(map[string]any{"Replace": replace}) // Only strings.
 	return write("overlay.json", list)
+}
+
+// BuildTests builds the tests of the current folder with an overlay, and returns the program.
+func BuildTests(t testing.TB, overlay string) string {
+	t.Helper()
+	binary := filepath.Join(filepath.Dir(overlay), "mutant.test")
+	if out, err := exec.Command("go", "test", "-c", "-vet=off", "-ldflags=-s", "-overlay", overlay, "-o", binary, ".").CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	return binary
 }

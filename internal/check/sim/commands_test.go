@@ -41,6 +41,10 @@ var commands = map[string]func(*scenario, command){
 	"erase":      each((*scenario).eraseDoc),
 	"on-hold":    each((*scenario).showLegalHold),
 
+	"follow":        each(func(s *scenario, name string) { s.addFollower(s.named(name)) }),
+	"erase-another": each((*scenario).eraseAnother),
+	"catch-up":      each((*scenario).catchUpFollowers),
+
 	"reserve":   (*scenario).reserve,
 	"unreserve": (*scenario).unreserve,
 	"owe":       (*scenario).owe,
@@ -279,6 +283,19 @@ func (s *scenario) eraseDoc(name string) {
 			s.say("%s: erasure refused: %s", name, a.Err.Code)
 		}
 	})
+}
+
+// eraseAnother spares the scenario's own document, which the oracle goes on reading.
+func (s *scenario) eraseAnother(name string) {
+	p, d := s.named(name), &followedDoc{name: s.nameInShard("another")}
+	s.askToFollow(p, &replica.Create{Doc: d.name}, func(replica.Answer) { s.eraseFollowed(p, d) })
+}
+
+func (s *scenario) catchUpFollowers(name string) {
+	for _, f := range s.followers {
+		s.awaitCatchUp(f, s.named(name))
+		s.say("a follower at %s has had %d of the events that it is owed", name, s.Followed.Checked)
+	}
 }
 
 func (s *scenario) showLegalHold(name string) {

@@ -100,13 +100,7 @@ func (w *World) changeFollowed() {
 		w.askToFollow(p, &replica.Announce{Doc: d.name}, func(replica.Answer) { owe(changes.Changed, "", mesh.Vector{}) })
 		return
 	case n < 12 && !d.erasing:
-		d.erasing = true
-		w.readAndErase(p, d.name, d.name, func(a replica.Answer) {
-			if a.Err == nil {
-				owe(changes.Erased, "", mesh.Vector{})
-				w.Followed.Erasures++
-			}
-		})
+		w.eraseFollowed(p, d)
 		return
 	case n < 40:
 		edit.Mentions, edit.Digest = []string{pick(w, "ann", "bob", "cy")}, edit.ID
@@ -127,6 +121,17 @@ func (w *World) changeFollowed() {
 	})
 }
 
+func (w *World) eraseFollowed(p *process, d *followedDoc) {
+	sent := w.now
+	d.erasing = true
+	w.readAndErase(p, d.name, d.name, func(a replica.Answer) {
+		if a.Err == nil {
+			w.owed = append(w.owed, owedEvent{eventOf{d.name, "", changes.Erased}, d, mesh.Vector{}, sent, w.now})
+			w.Followed.Erasures++
+		}
+	})
+}
+
 func vectorOf(version string) mesh.Vector {
 	data, _ := base64.RawURLEncoding.DecodeString(version)
 	return wire.NewReader(data).Vector()
@@ -136,10 +141,7 @@ func vectorOf(version string) mesh.Vector {
 func (w *World) follow() {
 	p := w.anyProcess()
 	if len(w.followers) < 2 || w.chance(0.02) {
-		w.askToFollow(p, &replica.Changes{ChangeQuery: document.ChangeQuery{Limit: 1}, Now: true}, func(a replica.Answer) {
-			page, _ := a.ChangePage.Read()
-			w.followers = append(w.followers, &follower{since: w.now, place: page.Through, told: map[eventOf]mesh.Vector{}})
-		})
+		w.addFollower(p)
 		return
 	}
 	switch f := w.followers[w.rand.IntN(1+w.rand.IntN(min(len(w.followers), 4)))]; {
@@ -149,6 +151,13 @@ func (w *World) follow() {
 	default:
 		w.readPage(f, p, func(changes.Page) {})
 	}
+}
+
+func (w *World) addFollower(p *process) {
+	w.askToFollow(p, &replica.Changes{ChangeQuery: document.ChangeQuery{Limit: 1}, Now: true}, func(a replica.Answer) {
+		page, _ := a.ChangePage.Read()
+		w.followers = append(w.followers, &follower{since: w.now, place: page.Through, told: map[eventOf]mesh.Vector{}})
+	})
 }
 
 // readPage reads the disk a while after the replica has answered, so that checkpoints, snapshots and handoffs come between.
@@ -219,10 +228,14 @@ func (w *World) expectTold(f *follower, ackedBefore time.Duration) {
 // auditFollowers has every follower catch up, however long it has been away.
 func (w *World) auditFollowers() {
 	for _, f := range slices.Clone(w.followers) {
-		done := false
-		w.catchUp(f, w.sites[w.anySite()].process, func() { done = true })
-		if !w.runUntil(time.Minute, func() bool { return done }) {
-			w.failf("stuck: a follower does not catch up:%s", w.describe())
-		}
+		w.awaitCatchUp(f, w.sites[w.anySite()].process)
+	}
+}
+
+func (w *World) awaitCatchUp(f *follower, p *process) {
+	done := false
+	w.catchUp(f, p, func() { done = true })
+	if !w.runUntil(time.Minute, func() bool { return done }) {
+		w.failf("stuck: a follower does not catch up:%s", w.describe())
 	}
 }

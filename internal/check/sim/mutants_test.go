@@ -345,7 +345,7 @@ var mutants = []mutant{
 	one("conflict-never-with-oneself", "core/text/patches.go", "bit(p.Delete > 0 && (p.Insert", "bit(false && (p.Insert"),
 
 	// Suggestions, decisions and comments.
-	one("review-any-site-decides", "core/service/decide.go", "state.Site() != s.config.Site || ", ""),
+	one("review-any-site-decides", "core/service/decide.go", "state.Site() != s.config.Site || ", "false && state.Site() != s.config.Site || "),
 	one("review-decides-after-resigning", "core/service/decide.go", "term.resigned = true", "term.nominee = 0"),
 	one("review-decides-on-an-old-text", "core/service/decide.go", "decider.NewPipeline(d.Version(), ", "decider.NewPipeline(mesh.Vector{}, "),
 	one("review-rival-in-flight", "core/decider/pipeline.go", "(busy.words, r.Span.Touches)", "(busy.words[:0], r.Span.Touches)"),

@@ -1,22 +1,20 @@
 package sim
 
 import (
-	"bytes"
-	"context"
 	"flag"
 	"fmt"
-	"os"
-	"os/exec"
 	"path/filepath"
-	"regexp"
+	"runtime"
+	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
-	"time"
 
 	"quillmesh.dev/quillmesh/internal/check/mutation"
 )
 
-var mutantSeeds = flag.Int("mutants", 0, "build every mutant, and give it the scenarios and this many seeds")
+var mutantSeeds = flag.Int("mutants", 0, "give every mutant the scenarios and this many seeds, until something catches it")
 
 // mutant is the production code with one rule taken out. The code has no switches for that.
 type mutant struct {
@@ -42,91 +40,123 @@ func TestEveryMutantStillApplies(t *testing.T) {
 	}
 }
 
+// TestMutants wants something to catch each mutant, and nothing to catch one that is called redundant: see journal/decisions/mutants.md.
 func TestMutants(t *testing.T) {
 	if *mutantSeeds == 0 {
 		t.Skip("run make mutants")
 	}
+	var weave mutation.Weave
+	woven := map[string]bool{}
+	for _, m := range mutants {
+		woven[m.name] = weave.Add(t, m.name, m.sources(t))
+	}
+	sound := build(t, weave.Sources())
+	h := hunt{sound: sound, scenarios: scenarioTrials(), seeds: seedCounts(t, sound), catchers: loadCatchers(t)}
 	for _, m := range mutants {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
-			overlay := m.sources(t).Overlay(t)
-			binary := build(t, overlay)
-			broken, differs := failingScenarios(t, binary)
-			seed := firstFailingSeed(binary, len(broken) > 0)
-			fmt.Printf("| %s | %s | %s | %s |\n", m.name, strings.Join(broken, " "), strings.Join(differs, " "), seed)
-			if killed := len(broken) > 0 || seed != ""; killed && m.redundant != "" {
-				t.Errorf("it is not redundant after all")
-			} else if !killed && len(differs) == 0 && m.redundant == "" {
-				m.expectOwnTestsToFail(t, overlay)
+			p := sound
+			if !woven[m.name] {
+				p = build(t, m.sources(t))
+			}
+			p.mutant = m.name
+			if m.redundant != "" {
+				h.expectNoBreach(t, p)
+			} else {
+				h.expectCatch(t, m, p)
 			}
 		})
 	}
 }
 
-// expectOwnTestsToFail is for a bug so rare that its seed stops reaching it whenever the timing changes.
-func (m *mutant) expectOwnTestsToFail(t *testing.T, overlay string) {
-	out, _ := exec.Command("go", "test", "-failfast", "-vet=off", "-overlay", overlay, "../../"+filepath.Dir(m.changes[0].file)).CombinedOutput()
-	if failure := regexp.MustCompile(`--- FAIL: \S+`).Find(out); failure != nil {
-		t.Logf("only its own package notices: %s", failure)
-	} else {
-		t.Errorf("it survives")
-	}
+// hunt is what the searches for all mutants share.
+type hunt struct {
+	sound     program // without a mutant
+	scenarios []trial
+	seeds     map[string]int // by test
+	catchers  *catchers
 }
 
-func build(t *testing.T, overlay string) (binary string) {
-	binary = filepath.Join(filepath.Dir(overlay), "sim.test")
-	if out, err := exec.Command("go", "test", "-c", "-vet=off", "-overlay", overlay, "-o", binary, ".").CombinedOutput(); err != nil {
-		t.Fatalf("%v\n%s", err, out)
+// expectCatch tries the cheap and the likely first. The order decides only how long it takes: a survivor has been through everything.
+func (h *hunt) expectCatch(t *testing.T, m mutant, p program) {
+	byRelevance := h.catchers.relevanceTo(m)
+	stages := [][]trial{byRelevance(h.scenarios)}
+	late := 4
+	if strings.HasPrefix(m.changes[0].file, "node/") {
+		late = 0
 	}
-	return binary
-}
-
-func output(binary string, args ...string) string {
-	ctx, cancel := context.WithTimeout(context.Background(), time.Hour)
-	defer cancel()
-	cmd := exec.CommandContext(ctx, binary, append(args, "-test.cpu=1")...)
-	cmd.Dir = filepath.Dir(binary)
-	out, _ := cmd.CombinedOutput()
-	return string(out)
-}
-
-// failingScenarios separates the scenarios in which a promise is broken from those that only come out differently.
-// It rewrites a copy of them, so that each is told to its end.
-func failingScenarios(t *testing.T, binary string) (broken, differs []string) {
-	copied := filepath.Join(filepath.Dir(binary), scenarios)
-	if err := os.CopyFS(copied, os.DirFS(scenarios)); err != nil {
-		t.Fatal(err)
-	}
-	out := output(binary, "-test.run=TestScenarios", "-rewrite")
-	for _, file := range must(os.ReadDir(scenarios)) {
-		name := file.Name()
-		if strings.Contains(out, "--- FAIL: TestScenarios/"+name+" ") {
-			broken = append(broken, name)
-		} else if !bytes.Equal(must(os.ReadFile(filepath.Join(scenarios, name))), must(os.ReadFile(filepath.Join(copied, name)))) {
-			differs = append(differs, name)
+	for i, round := range seedRounds(h.seeds, late) {
+		if stages = append(stages, byRelevance(round)); i == 0 {
+			// For a bug so rare that its seed stops reaching it whenever the timing changes.
+			stages = append(stages, []trial{{kind: byOwnTests, name: filepath.Dir(m.changes[0].file)}})
 		}
 	}
-	return broken, differs
-}
-
-var seedFailure = regexp.MustCompile(`(seed \d+): at \S+ ([^:\n]{1,40})`)
-
-const seedTests = "TestSeeds|TestListings|TestReturns|TestSealsUnder|TestHalfAlive|TestStarved|TestLargeEdits|TestErasing|TestSettings|TestReviews|TestHistory|TestConflictsAreListed|TestHolds|TestTwoWrongClocks|TestModelCalls|TestCaps|TestOldDisks|TestRestores|" +
-	"TestAFollower|TestANodeThatReturns|TestACopyThatMayBeOld|TestAHandoffBrings"
-
-// firstFailingSeed looks less far for a mutant that is already dead.
-// The kinds of seed run one after another, so it tries a few of each before it tries many.
-func firstFailingSeed(binary string, dead bool) string {
-	limit := *mutantSeeds
-	if dead {
-		limit /= 20
+	// Only a trial of the full search may go first, so the table cannot make the check any easier.
+	if last := h.catchers.last(m); slices.Contains(slices.Concat(stages...), last) {
+		stages = slices.Insert(stages, 0, []trial{last})
 	}
-	for seeds := 0; seeds < limit; {
-		seeds = min(max(5*seeds, 20), limit)
-		match := seedFailure.FindStringSubmatch(output(binary, "-test.run="+seedTests, "-test.failfast", "-failures=1", fmt.Sprint("-seeds=", seeds)))
-		if match != nil {
-			return match[1] + ": " + match[2]
+	for _, stage := range stages {
+		if found := search(t, p, stage); found.verdict >= differs {
+			if control := search(t, h.sound, []trial{found.trial}); control.verdict != passes {
+				t.Fatalf("%v fails without the mutant too: %s", found.trial, control.detail)
+			}
+			fmt.Printf("| %s | %v | %s |\n", m.name, found.trial, found.detail)
+			h.catchers.record(t, m, found.trial)
+			return
+		} else if found.verdict == unfinished {
+			t.Logf("%v: %s", found.trial, found.detail)
 		}
 	}
-	return ""
+	t.Errorf("it survives")
+}
+
+func (h *hunt) expectNoBreach(t *testing.T, p program) {
+	// Scenarios may come out differently, but no trial may break a promise or fail to end.
+	for _, trials := range [][]trial{h.scenarios, slices.Concat(seedRounds(h.seeds, 0)...)} {
+		for _, found := range try(t, p, trials) {
+			if found.verdict == breaks || found.verdict == unfinished {
+				t.Fatalf("it is not redundant after all: %v: %s", found.trial, found.detail)
+			}
+		}
+	}
+	fmt.Printf("| %s | nothing | redundant |\n", p.mutant)
+}
+
+// search returns the gravest outcome of the trials.
+func search(t *testing.T, p program, trials []trial) outcome {
+	return slices.MaxFunc(append(try(t, p, trials), outcome{}), func(a, b outcome) int { return int(a.verdict - b.verdict) })
+}
+
+// cores is shared by all mutants, so that the last long search has the whole machine.
+var cores = make(chan struct{}, runtime.GOMAXPROCS(0))
+
+// try starts the trials in their order, as cores come free, until one breaks a promise.
+func try(t *testing.T, p program, trials []trial) []outcome {
+	var (
+		outcomes = make([]outcome, len(trials))
+		broken   atomic.Bool
+		running  sync.WaitGroup
+	)
+	for i, trial := range trials {
+		if cores <- struct{}{}; broken.Load() {
+			<-cores
+			break
+		}
+		running.Go(func() {
+			defer func() { <-cores }()
+			if outcomes[i] = trial.run(t, p); outcomes[i].verdict == breaks {
+				broken.Store(true)
+			}
+		})
+	}
+	running.Wait()
+	return outcomes
+}
+
+// program is this package's tests, built from changed sources.
+type program struct{ overlay, binary, mutant string }
+
+func build(t *testing.T, sources mutation.Sources) program {
+	overlay := sources.Overlay(t)
+	return program{overlay: overlay, binary: mutation.BuildTests(t, overlay)}
 }

@@ -2,6 +2,7 @@ package sheet_test
 
 import (
 	"flag"
+	"fmt"
 	"os/exec"
 	"strings"
 	"testing"
@@ -34,10 +35,17 @@ func TestMutants(t *testing.T) {
 				return
 			}
 			t.Parallel()
-			out, _ := exec.Command("go", "test", "-vet=off", "-overlay", sources.Overlay(t), "-run", "Laws", ".", "-histories", "600").CombinedOutput()
-			if !strings.Contains(string(out), `"`+m.law+`" is broken`) {
-				t.Errorf("%q still holds:\n%.1000s", m.law, out)
+			// Most break their law in the first few histories.
+			const step = 40
+			binary := mutation.BuildTests(t, sources.Overlay(t))
+			var out []byte
+			for from := *first; from < *first+600; from += step {
+				out, _ = exec.Command(binary, "-test.run=Laws", fmt.Sprint("-first=", from), fmt.Sprint("-histories=", step)).CombinedOutput()
+				if strings.Contains(string(out), `"`+m.law+`" is broken`) {
+					return
+				}
 			}
+			t.Errorf("%q still holds:\n%.1000s", m.law, out)
 		})
 	}
 }
