@@ -131,6 +131,28 @@ func TestHalfAliveSealedSiteIsNoWorseThanDead(t *testing.T) {
 	eachSeed(t, *seeds/4, func(n uint64, trace io.Writer) error { return besideAnAilingSite(sealSeeds+n%sealSeeds, trace) })
 }
 
+// No one pause is long enough for a drop. While it stays a member, it keeps its tokens, and the others can forget no entry that it lacks.
+func TestHalfAliveSiteIsDroppedThoughNoRequestWaitsForIt(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, (*seeds+39)/40, func(seed uint64, trace io.Writer) error {
+		w := NewWorld(seed, Setup{Docs: docIn[:1], Limit: mesh.Shards * 1e9, Period: time.Hour, Tuning: replica.Standard}, trace)
+		w.found()
+		w.run(time.Second)
+		victim := w.anySite()
+		other := w.sites[mesh.Everyone.Without(victim).First()].process
+		w.chaosEnds = w.now + time.Minute
+		w.limpingSite(victim)
+		// That is twice as long as a dead one stays.
+		if limit := 2 * replica.Standard.DropAfter; !w.runUntil(limit, func() bool { return !other.hosted[0].status.Members.Has(victim) }) {
+			w.failf("kept: %s has limped for %v, and is still a member%s", siteName(victim), limit, w.describe())
+		}
+		if w.failure != nil {
+			return fmt.Errorf("seed %d: %w", seed, w.failure)
+		}
+		return nil
+	})
+}
+
 func TestBugASiteThatHasOnlyLimpedCannotStandInForALostOne(t *testing.T) {
 	known.Bug(t, "K26", "stuck: two running sites")
 	w := NewWorld(1, Setup{Docs: docIn[:1], Seals: true, Limit: mesh.Shards * 1e9, Period: time.Hour, Tuning: replica.Standard}, nil)

@@ -29,7 +29,11 @@ func loadCatchers(t *testing.T) *catchers {
 			name string
 			tr   trial
 		)
-		if n, _ := fmt.Sscan(line, &name, &tr.kind, &tr.name, &tr.skip, &tr.take); n < 3 {
+		fields := []any{&name, &tr.kind, &tr.name, &tr.skip, &tr.take}
+		if strings.Contains(line, " "+byOwnTests+" ") {
+			fields = append(fields[:3], &tr.only)
+		}
+		if n, _ := fmt.Sscan(line, fields...); n < 3 {
 			t.Fatalf("%s has the line %q", catchersFile, line)
 		}
 		c.of[name] = tr

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -22,6 +23,7 @@ import (
 type trial struct {
 	kind       string
 	name       string // of the scenario, the test or the package
+	only       string // the one test of the package to run, if not all
 	skip, take int    // which of the test's seeds
 }
 
@@ -35,7 +37,7 @@ func (tr trial) String() string {
 	if tr.kind == bySeeds {
 		return fmt.Sprint(tr.kind, " ", tr.name, " ", tr.skip, " ", tr.take)
 	}
-	return tr.kind + " " + tr.name
+	return strings.TrimSpace(tr.kind + " " + tr.name + " " + tr.only)
 }
 
 type verdict int
@@ -63,7 +65,7 @@ func scenarioTrials() (trials []trial) {
 var seedFailure = regexp.MustCompile(`(seed \d+): at \S+ ([^:\n]{1,40})`)
 
 const seedTests = "TestSeeds|TestListings|TestReturns|TestSealsUnder|TestHalfAlive|TestStarved|TestLargeEdits|TestErasing|TestSettings|TestReviews|TestHistory|TestConflictsAreListed|TestHolds|TestTwoWrongClocks|TestModelCalls|TestCaps|TestOldDisks|TestRestores|" +
-	"TestAFollower|TestANodeThatReturns|TestACopyThatMayBeOld|TestAHandoffBrings"
+	"TestAFollower|TestANodeThatReturns|TestACopyThatMayBeOld|TestAHandoffBrings|TestNodeGroupsOnNarrowLines"
 
 // seedCounts says how many seeds each of seedTests has. One that does not count its seeds runs whole, as if it had one.
 func seedCounts(t *testing.T, sound program) map[string]int {
@@ -98,7 +100,7 @@ func seedRounds(counts map[string]int, late int) (rounds [][]trial) {
 			for len(rounds) <= round {
 				rounds = append(rounds, nil)
 			}
-			rounds[round] = append(rounds[round], trial{bySeeds, test, skip, take})
+			rounds[round] = append(rounds[round], trial{kind: bySeeds, name: test, skip: skip, take: take})
 		}
 	}
 	return rounds
@@ -138,9 +140,10 @@ func (tr trial) run(t *testing.T, p program) outcome {
 			err = nil // Only the oracle's word counts, and not that so few seeds failed to reach something.
 		}
 	case byOwnTests:
-		out, err = p.run(ctx, ".", "go", "test", "-count=1", "-failfast", "-vet=off", "-overlay", p.overlay, "../../"+tr.name)
-		if failure := regexp.MustCompile(`--- FAIL: (\S+)`).FindStringSubmatch(out); failure != nil {
-			return outcome{tr, breaks, failure[1]}
+		out, err = p.run(ctx, ".", "go", "test", "-count=1", "-failfast", "-vet=off", "-overlay", p.overlay, "-run=^"+cmp.Or(tr.only, ".*")+"$", "../../"+tr.name)
+		if failure := regexp.MustCompile(`--- FAIL: (\w+)`).FindStringSubmatch(out); failure != nil {
+			tr.only = failure[1]
+			return outcome{tr, breaks, "only its own package notices"}
 		}
 	}
 	if err != nil {

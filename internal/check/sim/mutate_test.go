@@ -92,7 +92,8 @@ func (h *hunt) expectCatch(t *testing.T, m mutant, p program) {
 		}
 	}
 	// Only a trial of the full search may go first, so the table cannot make the check any easier.
-	if last := h.catchers.last(m); slices.Contains(slices.Concat(stages...), last) {
+	last := h.catchers.last(m)
+	if slices.Contains(slices.Concat(stages...), trial{kind: last.kind, name: last.name, skip: last.skip, take: last.take}) {
 		stages = slices.Insert(stages, 0, []trial{last})
 	}
 	for _, stage := range stages {
