@@ -210,6 +210,7 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 - [A node in parts](node-parts.md): one failure detector, and node groups under the simulator.
 - [Operations, and one way to them](operations-table.md): operations leave the node, and one dispatcher applies the rules that each handler had to remember.
 - [The simulator](simulator.md): seeds, scenarios and mutants, and the bugs that they found.
+- [Mutants](mutants.md): how all of them came to run in one program, and what the first whole run found.
 - [The independent check](independent-check.md): a judge that sees only what clients see.
 - [Tests that starved each other](race-detector.md): the race detector, page faults and 32 cores.
 - [Containment](containment.md): one budget for memory, a reserve on the disk, and attacks on real processes.

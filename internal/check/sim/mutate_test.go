@@ -48,7 +48,9 @@ func TestMutants(t *testing.T) {
 	var weave mutation.Weave
 	woven := map[string]bool{}
 	for _, m := range mutants {
-		woven[m.name] = weave.Add(t, m.name, m.sources(t))
+		if woven[m.name] = weave.Add(t, m.name, m.sources(t)); !woven[m.name] {
+			t.Logf("%s is built alone", m.name)
+		}
 	}
 	sound := build(t, weave.Sources())
 	h := hunt{sound: sound, scenarios: scenarioTrials(), seeds: seedCounts(t, sound), catchers: loadCatchers(t)}

@@ -11,6 +11,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/entry"
 	"quillmesh.dev/quillmesh/internal/core/job"
 	"quillmesh.dev/quillmesh/internal/core/pb"
+	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/core/shardlog"
 	"quillmesh.dev/quillmesh/internal/core/state"
 	"quillmesh.dev/quillmesh/internal/kv"
@@ -32,6 +33,7 @@ func newLister(t *testing.T, saved uint64, listing bool) *Lister {
 		disk.Commit(batch)
 	}
 	machine, err := state.Open(state.Config{
+		Account: pool.NewAccount(0, 0, 1000),
 		Docs:    document.Config{Tables: tables, Node: document.NewResources(1<<30, func() time.Duration { return 0 }), Listener: nobody{}},
 		Archive: dedup.Config{Tables: dedup.Tables{Disk: disk, Archived: kv.Table("a")}},
 	})
