@@ -23,7 +23,7 @@ import (
 type trial struct {
 	kind       string
 	name       string // of the scenario, the test or the package
-	only       string // the one test of the package to run, if not all
+	only       string // the tests of the package to run, if not all
 	skip, take int    // which of the test's seeds
 }
 
@@ -140,9 +140,13 @@ func (tr trial) run(t *testing.T, p program) outcome {
 			err = nil // Only the oracle's word counts, and not that so few seeds failed to reach something.
 		}
 	case byOwnTests:
-		out, err = p.run(ctx, ".", "go", "test", "-count=1", "-failfast", "-vet=off", "-overlay", p.overlay, "-run=^"+cmp.Or(tr.only, ".*")+"$", "../../"+tr.name)
-		if failure := regexp.MustCompile(`--- FAIL: (\w+)`).FindStringSubmatch(out); failure != nil {
-			tr.only = failure[1]
+		out, err = p.run(ctx, ".", "go", "test", "-count=1", "-failfast", "-vet=off", "-overlay", p.overlay, "-run=^("+cmp.Or(tr.only, ".*")+")$", "../../"+tr.name)
+		var failed []string // All are kept, since one may have failed only because another cut it short.
+		for _, failure := range regexp.MustCompile(`(?m)^--- FAIL: (\w+)`).FindAllStringSubmatch(out, -1) {
+			failed = append(failed, failure[1])
+		}
+		if failed != nil {
+			tr.only = strings.Join(failed, "|")
 			return outcome{tr, breaks, "only its own package notices"}
 		}
 	}
