@@ -4,6 +4,7 @@ import (
 	"errors"
 	"path/filepath"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -17,14 +18,17 @@ const (
 )
 
 // walFS writes Pebble's WAL in whole blocks, into space that has been filled, and past the page cache where the system allows. The format is Pebble's own.
-type walFS struct{ vfs.FS }
+type walFS struct {
+	vfs.FS
+	synced func(took time.Duration)
+}
 
 func (fs walFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	f, err := fs.FS.Create(path, category)
 	if err != nil || filepath.Ext(path) != ".log" {
 		return f, err
 	}
-	return newWALFile(f)
+	return newWALFile(f, fs.synced)
 }
 
 func (fs walFS) ReuseForWrite(old, path string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -32,7 +36,7 @@ func (fs walFS) ReuseForWrite(old, path string, category vfs.DiskWriteCategory) 
 	if err != nil {
 		return nil, err
 	}
-	return newWALFile(f)
+	return newWALFile(f, fs.synced)
 }
 
 // walFile is written from its start, by one goroutine at a time.
@@ -43,9 +47,10 @@ type walFile struct {
 	offset    int64
 	filled    int64
 	unwritten bool
+	synced    func(took time.Duration)
 }
 
-func newWALFile(f vfs.File) (vfs.File, error) {
+func newWALFile(f vfs.File, synced func(time.Duration)) (vfs.File, error) {
 	info, err := f.Stat()
 	if err != nil {
 		return nil, errors.Join(err, f.Close())
@@ -53,7 +58,7 @@ func newWALFile(f vfs.File) (vfs.File, error) {
 	setDirect(f, true)
 	buffer := make([]byte, walGrowth+walBlock)
 	start := int(-uintptr(unsafe.Pointer(&buffer[0])) % walBlock)
-	return &walFile{File: f, tail: buffer[start : start : start+walGrowth], filled: info.Size()}, nil
+	return &walFile{File: f, tail: buffer[start : start : start+walGrowth], filled: info.Size(), synced: synced}, nil
 }
 
 func (f *walFile) Write(b []byte) (written int, err error) {
@@ -91,6 +96,7 @@ func (f *walFile) writeTail() error {
 }
 
 func (f *walFile) SyncData() error {
+	defer func(began time.Time) { f.synced(time.Since(began)) }(time.Now())
 	if err := f.writeTail(); err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -150,7 +151,7 @@ func (f *coarseFile) WriteAt(b []byte, offset int64) (int, error) {
 
 func TestADiskThatRefusesDirectWritesStillGetsTheWAL(t *testing.T) {
 	disk, want := vfs.NewMem(), noise(1, 2*walGrowth+100)
-	f := must(newWALFile(&coarseFile{File: must(disk.Create("1.log", vfs.WriteCategoryUnspecified))}))
+	f := must(newWALFile(&coarseFile{File: must(disk.Create("1.log", vfs.WriteCategoryUnspecified))}, func(time.Duration) {}))
 	must(f.Write(want))
 	must(0, f.Close())
 	if got := must(io.ReadAll(must(disk.Open("1.log")))); !bytes.Equal(got, append(want, make([]byte, walGrowth-100)...)) {
