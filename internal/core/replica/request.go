@@ -105,6 +105,10 @@ func (l serviceLog) MuchNearer(site, than mesh.Site) bool {
 	return h.Dependable(site) && !l.r.peers.Of(site).Saving && (!h.Dependable(than) || h.RoundTrip(than) > h.RoundTrip(site)*5/4+5*time.Millisecond)
 }
 
+func (l serviceLog) HasSyncedItsOwn(site mesh.Site) bool {
+	return l.r.logs.VoteOf(site)[site] >= l.r.state.Applied()[site]
+}
+
 func (l serviceLog) HasRecentNews() bool {
 	for s := range l.r.others().All() {
 		if l.r.view.Absence(s) >= pool.RecentNews-l.r.health.RoundTrip(s) {

@@ -79,8 +79,10 @@ func (s *Service) decide(tick bool) {
 		}
 		return
 	}
-	if successor := term.nominee & s.state.Members() & s.config.Log.Heard(); successor != 0 {
-		s.config.Log.Append(&entry.Entry{Kind: entry.Appoint, Members: successor})
+	// An appointment follows all that is applied here, and a site applies its own entries only once it has synced them.
+	// A nominee whose disk is behind with those could neither decide nor resign, so it is kept waiting.
+	if term.nominee &= s.state.Members() & s.config.Log.Heard(); term.nominee != 0 && s.config.Log.HasSyncedItsOwn(term.nominee.First()) {
+		s.config.Log.Append(&entry.Entry{Kind: entry.Appoint, Members: term.nominee})
 		term.resigned = true
 		return
 	}
@@ -94,7 +96,7 @@ func (s *Service) decide(tick bool) {
 			return !state.Asked(doc) || s.state.Docs.Erased(doc)
 		})
 	}
-	if term.nominee = 0; !s.releaseArrivals() {
+	if !s.releaseArrivals() {
 		return
 	}
 	due := term.due

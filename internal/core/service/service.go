@@ -54,6 +54,8 @@ type Log interface {
 	MuchNearer(site, than mesh.Site) bool
 	// HasRecentNews reports whether both other sites have lately been heard to work in this view.
 	HasRecentNews() bool
+	// HasSyncedItsOwn reports whether another site has voted for all of its entries that are applied here.
+	HasSyncedItsOwn(mesh.Site) bool
 	// SureAfter reports whether every entry that was committed by that moment is applied here.
 	SureAfter(mesh.Instant) bool
 	// AcknowledgedBefore is as for freshness.Votes, while the log is writable. It is given this site's vote from when it held those entries, or nil for its latest.

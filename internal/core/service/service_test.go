@@ -53,6 +53,7 @@ func (r *rig) AppendDecision(e *entry.Entry)         { r.Append(e) }
 func (r *rig) MuchNearer(_, _ mesh.Site) bool        { return false }
 func (r *rig) MayAcknowledgeDecisions() bool         { return !r.replaced }
 func (r *rig) Crowded() bool                         { return false }
+func (r *rig) HasSyncedItsOwn(mesh.Site) bool        { return true }
 func (r *rig) HasRecentNews() bool                   { return true }
 func (r *rig) SureAfter(mesh.Instant) bool           { return true }
 func (r *rig) FreshAt() mesh.Instant                 { return r.clock.Add(-r.lag) }
