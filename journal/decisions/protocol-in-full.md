@@ -161,7 +161,7 @@ A member of a view of three also wants one in order to drop another. A member is
 
 | the absent member is | it is dropped |
 | --- | --- |
-| heard, has worked in this view, and is missed at both other sites | at once, if its tokens or decisions are wanted, it is to be retired, or a wall or revocation waits |
+| heard, has worked in this view, which is 1.2 s old, and is missed at both other sites | at once, if its tokens or decisions are wanted, it is to be retired, or a wall or revocation waits |
 | heard, and active but behind or missed | after 10 s of absence; or of arrears, if it is unsteady and its process is that old |
 | unsteady, with 10 s of arrears, and has worked in this view | at once, if it is Down at both other sites |
 | heard, but not active | after 15 s, since it will probably propose a view of its own |
@@ -174,6 +174,7 @@ Whom to invite follows one rule:
 
 - **Invite the sites that are up.** A site is **welcome** if it is Up, here or at the third site, and is neither behind nor a dropped site that flaps. If just one site is welcome, and the two are a quorum, the third is left out. Otherwise every site that has caught up is invited too.
 - **Leave out a silent site for a while.** One that keeps the others waiting for the whole timeout, 0.9 s, is not welcome for the next 1.2 s, even if it seems to be Up.
+- **Wait for a disk that cannot be left out.** While a participant syncs its state, the timeout stands still, for up to 7.2 s, if the participants are exactly the sites that are heard.
 - **Back off at random** after a refusal, over a window that grows with each failure.
 
 The choices were [measured](one-view-change-rule.md). The same test decides when to stop waiting for a promise, and which proposals to refuse: those that leave out a member that is welcome and Up, and has not been missed in the last 0.9 s.
@@ -351,7 +352,7 @@ It takes another site's vote that covers the request, and waits until it has app
 It does the same, once, for all the requests from before its term or in a snapshot. So a decision takes one round trip from another site, and two from the decider's own.
 
 A **term** is the time for which one site decides. It begins with each view, or with the decider's entry that appoints another member. A site asks for that when the third site is much nearer to it than the decider,
-so the role comes to rest at the site between the other two. It never asks for a site that is unsteady or has 1.2 s of arrears, and asks to replace a decider that is or has. A view keeps its decider if that is a member, and otherwise takes the first member.
+so the role comes to rest at the site between the other two. It never asks for a site that is unsteady or has 1.2 s of arrears, and asks to replace a decider that is or has. A site is appointed only once it has voted for all of its own entries that the decider has applied. A view keeps its decider if that is a member, and otherwise takes the first member.
 But a site whose client has waited a second for a decision logs a **claim**, and then takes the role from a decider that stays in the next view.
 
 An import of a Word file is a decision too, as is the naming of a version: only the decider logs one. A site that has one to log asks to be appointed, and a decider that is absent is left out of the view, as for any request.

@@ -11,6 +11,7 @@ import (
 type change struct {
 	promises  *Promises   // nil before the first
 	began     mesh.Moment // of the current timeout
+	savingAt  mesh.Moment // when it was last seen to wait for a disk
 	refused   bool
 	loses     bool         // all have promised, and their logs lack committed entries
 	judged    bool         // it has failed, and the site to blame, if any, has been excluded
@@ -138,6 +139,9 @@ func (m *Machine) Advance() {
 	c := &m.change
 	if c.attempts > 0 && m.Active() && m.config.Logs.Open() {
 		c.attempts = 0
+	}
+	if m.Changing() && m.waitsForDisk() {
+		c.savingAt = m.now()
 	}
 	if m.Changing() && c.promises.From.Has(m.config.Site) && m.since(c.sentAt) >= m.config.Retry {
 		c.sentAt = m.now()

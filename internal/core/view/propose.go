@@ -176,8 +176,12 @@ func (m *Machine) inAHurry(absent mesh.Site) bool {
 }
 
 // stoppedWorking reports whether a member has done its share in this view, and both others now miss its work.
+// They cannot tell in the view's first silence. After a power cut each has missed both others, and word of their first work comes at different times.
 func (m *Machine) stoppedWorking(site, partner mesh.Site) bool {
 	health := m.config.Health
+	if m.since(m.proposer.enteredAt) < m.silence() {
+		return false
+	}
 	return m.config.Peers.Of(partner).Misses.Has(site) && m.hasBegun(site) && health.Overdue(m.others[site].present) && !health.Working().Has(site)
 }
 
@@ -343,8 +347,23 @@ func (m *Machine) givenUp() bool {
 		return waited >= m.timeout() || !m.welcome().Has(late)
 	}
 	// There is no other quorum to try. So the timeout grows with each failure, and even slow sites succeed in the end.
+	// Time that a disk takes is not counted, since another attempt would only give that disk more to sync.
 	const longest = 8
-	return waited >= m.timeout()*time.Duration(min(c.attempts, longest))
+	return waited >= m.timeout()*longest || min(waited, m.since(c.savingAt)) >= m.timeout()*time.Duration(min(c.attempts, longest))
+}
+
+// waitsForDisk reports whether the last view change is among exactly the sites that are heard, and one of them is syncing its state.
+func (m *Machine) waitsForDisk() bool {
+	heard := m.config.Health.Heard()
+	if m.Invited() != heard.With(m.config.Site) {
+		return false
+	}
+	for s := range heard.All() {
+		if m.config.Peers.Of(s).Saving {
+			return true
+		}
+	}
+	return len(m.saves) > 0
 }
 
 // inviteeRestarted reports whether the last view change waits for an incarnation that has since been replaced.

@@ -208,6 +208,53 @@ func TestALimpingSiteIsDroppedOnceItIsWaitedForAndStaysOutUntilItIsWell(t *testi
 	k.expectView(silence+2*oneChange, mesh.Everyone)
 }
 
+// The other two have missed C for as long as it was off. It has only just begun to work when its answers pause.
+func TestASiteThatIsBackFromAPowerCutIsNotDroppedForOneGap(t *testing.T) {
+	k := founded(t)
+	k.sites[c].paused = true
+	k.run(5 * time.Second)
+	k.restart(c)
+	k.expectView(2*oneChange, mesh.Everyone)
+	k.run(2 * step)
+	view := k.sites[a].Current().Ballot
+	k.sites[a].config.WaitsFor = func(absent mesh.Site) bool { return absent == c }
+	k.sites[c].paused = true
+	k.run(silence / 2)
+	k.sites[c].paused = false
+	if k.run(2 * silence); k.sites[a].Promised() != view {
+		t.Error("there was another view change")
+	}
+}
+
+// Whatever a sync takes, up to a few seconds, the two sites that are left need one attempt, and so two syncs of the slow disk.
+func TestAViewChangeThatNeedsASlowDiskIsNotBegunAgain(t *testing.T) {
+	for sync := 100 * time.Millisecond; sync < 4*time.Second; sync += 300 * time.Millisecond {
+		for _, proposer := range []mesh.Site{a, b} {
+			k := founded(t)
+			k.sites[c].paused = true
+			k.run(silence + step)
+			before := k.sites[a].Promised()
+			k.sites[proposer].NoteConflict()
+			k.sites[b].stalled = true
+			k.run(2 * step)
+			first := k.sites[a].Promised()
+			for range 2 {
+				k.sites[b].stalled = true
+				k.run(sync)
+				k.sites[b].stalled = false
+				k.run(step)
+				if first == before {
+					first = k.sites[b].Promised()
+				}
+			}
+			k.expectView(oneChange, mesh.SiteSetOf(a, b))
+			if k.sites[a].Promised() != first {
+				t.Errorf("at %v a sync, it was begun again", sync)
+			}
+		}
+	}
+}
+
 func TestTheBackoffAfterARefusalIsRandomAndGrows(t *testing.T) {
 	m := founded(t).sites[a].Machine
 	var longest time.Duration
