@@ -16,18 +16,26 @@ type slowPartner struct {
 	partner, lost mesh.Site
 }
 
-// begin has the node find that it limps some time after the site was lost.
+// begin has the node find that it limps some time after the site was lost. It says nothing of its disk before, since that would start the handoffs.
 func (s *slowPartner) begin(limpsAfter time.Duration) {
+	s.loseSite(false)
+	n := s.slow.node
+	s.after(limpsAfter, func() {
+		n.directory.SetSlowDisk(true)
+		n.replicas.SetLimping(true)
+	})
+}
+
+func (s *slowPartner) loseSite(knowsOfItsDisk bool) {
 	s.slow = s.anyMachine()
 	s.lost = (s.slow.site + 1 + mesh.Site(s.rand.IntN(2))) % mesh.Sites
 	s.partner = mesh.Third(s.slow.site, s.lost)
 	s.tracef("%v has a slow disk, and %s is lost", s.slow, siteName(s.lost))
 	n := s.slow.node
 	n.site.syncTime = 2 * time.Second
-	n.directory.SetSlowDisk(true)
+	n.directory.SetSlowDisk(knowsOfItsDisk)
 	s.editFor(time.Second)
 	s.block(s.at(s.lost), s.machines, true, 1)
-	s.after(limpsAfter, func() { n.replicas.SetLimping(true) })
 }
 
 func (s *slowPartner) end() {
@@ -40,8 +48,10 @@ func (s *slowPartner) end() {
 	s.startTheStopped()
 }
 
-func (s *slowPartner) crashAmidHandoffs() {
-	s.editFor(3*time.Second + s.upTo(3*time.Second))
+func (s *slowPartner) crashAmidHandoffs() { s.crashAfter(3*time.Second + s.upTo(3*time.Second)) }
+
+func (s *slowPartner) crashAfter(d time.Duration) {
+	s.editFor(d)
 	victim := pick(s.World, slices.Concat(s.at(s.slow.site), s.at(s.partner), []*machine{s.slow})...)
 	s.tracef("%v crashes", victim)
 	s.stop(victim)
@@ -70,6 +80,17 @@ func TestASlowNodeHandsItsShardsOverBesideALostSite(t *testing.T) {
 	})
 }
 
+// The time is virtual. The node never says that it limps: the copies are made while the lost site is still being missed.
+func TestASlowNodeThatEveryEditNeedsIsRelievedInThreeSeconds(t *testing.T) {
+	eachSlowPartner(t, func(s *slowPartner) {
+		s.loseSite(true)
+		if s.editFor(3 * time.Second); !s.worksWithout(s.slow) {
+			s.failf("kept: the neighbours of %v do not serve all shards", s.slow)
+		}
+		s.expectEditsAt(s.partner, "after the handoff")
+	})
+}
+
 // Whichever comes first, the two sites must go on: a shard that has moved has been inherited, and one that has pledged stays.
 func TestAHandoffBesideALostSiteMayRaceItsRetirement(t *testing.T) {
 	eachSlowPartner(t, func(s *slowPartner) {
@@ -85,6 +106,22 @@ func TestAHandoffBesideALostSiteOutlastsACrash(t *testing.T) {
 	eachSlowPartner(t, func(s *slowPartner) {
 		s.begin(2 * time.Second)
 		s.crashAmidHandoffs()
+	})
+}
+
+// The handoffs that begin sooner must be as safe, also while the disk's grade comes and goes.
+func TestAnEarlyHandoffBesideALostSiteOutlastsACrash(t *testing.T) {
+	eachSlowPartner(t, func(s *slowPartner) {
+		s.loseSite(true)
+		directory := s.slow.node.directory
+		for range s.rand.IntN(3) {
+			s.after(s.upTo(2*time.Second), func() {
+				directory.SetSlowDisk(false)
+				s.after(s.upTo(300*time.Millisecond), func() { directory.SetSlowDisk(true) })
+			})
+		}
+		s.crashAfter(s.upTo(3 * time.Second))
+		s.editFor(2 * time.Second)
 	})
 }
 

@@ -92,6 +92,7 @@ type Reconciler[R Replica] struct {
 	plan              atomic.Pointer[[mesh.Shards]string]
 	ready             atomic.Bool
 	draining, limping atomic.Bool
+	isNeeded          atomic.Bool // edits cannot go round some shard that is hosted here
 	forcedUntil       atomic.Int64
 	failingUntil      atomic.Int64
 }
@@ -116,6 +117,7 @@ func (r *Reconciler[R]) Step() (load float64) {
 	now, alive := r.env.Now(), r.env.Alive()
 	kept := r.kept()
 	r.planner.survey(now, alive, r.willing(alive, now), kept, now < mesh.Instant(r.forcedUntil.Load()))
+	r.isNeeded.Store(r.planner.inputs.IsAnyIndispensable(r.directory.Layout().Mine))
 	r.surveyOldCopies(kept, now)
 	r.planner.surveyOwn(r.joinedAndRefused())
 	r.planner.inputs.Inheritable = r.inheritable()
@@ -201,6 +203,7 @@ func (r *Reconciler[R]) SetLate(is bool) { r.planner.isLate = is }
 func (r *Reconciler[R]) Force() { r.forcedUntil.Store(int64(r.env.Now().Add(forceFor))) }
 
 // SetLimping says whether this node's disk has been slow for long. It then drains, if a neighbour would do better.
+// One whose edits have no other way does not wait for that.
 func (r *Reconciler[R]) SetLimping(limping bool) { r.limping.Store(limping) }
 
 // Unwilling reports whether this node is draining, or its disk is failing.
@@ -210,7 +213,8 @@ func (r *Reconciler[R]) drains() bool {
 	isBetter := func(p *directory.Peer) bool {
 		return p.Site == r.site && p.Up(r.env.Now()) && !p.News().Unwilling() && !p.News().SlowDisk
 	}
-	return r.draining.Load() || r.limping.Load() && slices.ContainsFunc(r.directory.Peers(), isBetter)
+	isBurden := r.limping.Load() || r.isNeeded.Load() && r.directory.SlowDisk()
+	return r.draining.Load() || isBurden && slices.ContainsFunc(r.directory.Peers(), isBetter)
 }
 
 // Failing reports whether its disk is full, failing or hung.
@@ -350,7 +354,7 @@ func (r *Reconciler[R]) announce() {
 		}
 		status, ok := learner.role.lastStatus()
 		condition := learner.replica.Condition()
-		if ok && status.CaughtUp && condition.Backfilled && !condition.Preloading {
+		if ok && status.CaughtUp && condition.Backfilled && (!condition.Preloading || r.planner.inputs.IsUrgent(shard)) {
 			a.Learned = a.Learned.With(shard)
 		}
 	}
