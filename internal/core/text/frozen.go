@@ -169,10 +169,11 @@ func (f *Frozen) Text(at mesh.Vector, from, to int) string {
 	var text strings.Builder
 	expected := max(0, min(to, f.length)-from)
 	text.Grow(expected + expected/32)
-	var piece []byte
+	piece := readerBuffers.Get().(*[]byte)
+	defer readerBuffers.Put(piece)
 	for l, start := range f.between(&v, from, to) {
-		piece, _ = f.appendText(piece[:0], l, &v, place{}, max(0, from-start), to-max(from, start))
-		text.Write(piece)
+		*piece, _ = f.appendText((*piece)[:0], l, &v, place{}, max(0, from-start), to-max(from, start))
+		text.Write(*piece)
 	}
 	return text.String()
 }

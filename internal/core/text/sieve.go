@@ -10,7 +10,8 @@ import (
 // A sieve has the filters of a block's newest leaves side by side: a row for each gram, and a column for each leaf. So a few rows
 // tell a search which leaves to look at, where each leaf's own summary would cost it several waits for memory.
 //
-// Readers fill it, as they do summaries. A leaf that has changed gets a new column, and a full sieve is replaced.
+// Readers fill it, as they do summaries. A column only ever gains grams, so a leaf that has changed a little adds its new ones to that which it had.
+// Any other gets a new column, and a full sieve is replaced.
 type sieve struct {
 	serial uint64
 
@@ -18,6 +19,7 @@ type sieve struct {
 	used int
 	ends [sieveColumns]columnEnd
 	rows *[sieveColumns / 64][sieveRows]uint64
+	fill [sieveColumns]columnFill
 }
 
 const (
@@ -43,6 +45,15 @@ type columnEnd struct {
 	isEmpty bool
 	last    gram // zero if the column says nothing
 }
+
+// columnFill is what a column was last given.
+type columnFill struct {
+	grams filter
+	room  int // the bits that it may yet gain, before it would let too many searches through
+}
+
+// formerPlace marks that of a leaf which has changed since it was given it.
+const formerPlace = 1 << 63
 
 // sifting is a sieve's answer about some words, for each of a block's leaves.
 type sifting [sieveColumns]uint8
@@ -88,10 +99,13 @@ func (s *sieve) sift(leaves []*leaf, words []byte, answer *sifting) bool {
 	for i, l := range leaves {
 		place := l.summaries.place.Load()
 		if place/sieveColumns != s.serial {
-			if s.used == sieveColumns {
-				return false
+			sum := l.summaries.newest.Load()
+			if place &^= formerPlace; place/sieveColumns != s.serial || !s.extend(int(place%sieveColumns), sum) {
+				if s.used == sieveColumns {
+					return false
+				}
+				place = s.serial*sieveColumns + uint64(s.add(sum))
 			}
-			place = s.serial*sieveColumns + uint64(s.add(l.summaries.newest.Load()))
 			l.summaries.place.Store(place)
 		}
 		columns[i] = uint8(place % sieveColumns)
@@ -120,17 +134,38 @@ func (s *sieve) sift(leaves []*leaf, words []byte, answer *sifting) bool {
 	return true
 }
 
-// add sets each row that a bit of the summary's filter stands for. Both divide the same hashes evenly.
 func (s *sieve) add(sum *summary) (column int) {
 	column, s.used = s.used, s.used+1
 	if s.ends[column].isEmpty = sum.mostBytes == 0; sum.grams == nil || sum.last == 0 {
 		return column
 	}
 	s.ends[column].last = sum.last
+	s.fill[column] = columnFill{sum.grams, leastRoom + s.setRows(column, sum.grams, nil)/4}
+	return column
+}
+
+// leastRoom is for a few edits, however short the leaf is.
+const leastRoom = 128
+
+// extend has a column serve one more summary, if it can. It still serves the earlier ones, whose readers may not have finished.
+func (s *sieve) extend(column int, sum *summary) bool {
+	fill := &s.fill[column]
+	if fill.room <= 0 || len(fill.grams) != len(sum.grams) || s.ends[column].last != sum.last {
+		return false
+	}
+	fill.grams, fill.room = sum.grams, fill.room-s.setRows(column, sum.grams, fill.grams)
+	return true
+}
+
+// setRows sets each that a bit of a filter stands for: both divide the same hashes evenly. It skips the bits of another, and counts the rest.
+func (s *sieve) setRows(column int, grams, had filter) (count int) {
 	rows, mask := &s.rows[column/64], uint64(1)<<(column%64)
-	width := sieveRows << 32 / uint64(64*len(sum.grams)) // of a bit, in rows, with 32 binary places and rounded down
-	for i, word := range sum.grams {
-		for ; word != 0; word &= word - 1 {
+	width := sieveRows << 32 / uint64(64*len(grams)) // of a bit, in rows, with 32 binary places and rounded down
+	for i, word := range grams {
+		if had != nil {
+			word &^= had[i]
+		}
+		for count += bits.OnesCount64(word); word != 0; word &= word - 1 {
 			place := uint64(64*i + bits.TrailingZeros64(word))
 			row, last := place*width>>32, min((place+1)*(width+1)>>32, sieveRows-1)
 			rows[row] |= mask
@@ -140,5 +175,5 @@ func (s *sieve) add(sum *summary) (column int) {
 			}
 		}
 	}
-	return column
+	return count
 }

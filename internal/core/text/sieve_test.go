@@ -2,6 +2,7 @@ package text
 
 import (
 	"bytes"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -121,4 +122,35 @@ func occurrencesInPieces(f *Frozen, words string) int {
 		all = append(all, p.Text...)
 	}
 	return bytes.Count(all, []byte(words))
+}
+
+func TestALeafThatChangesALittleKeepsItsColumn(t *testing.T) {
+	t.Parallel()
+	words, d := prose.New(1), New()
+	d.Apply(&Edit{Patches: []Patch{{Insert: words.Contract(600_000)}}})
+	columns := func(sought string) (used int) {
+		f := d.Freeze()
+		defer f.Release()
+		if occurrencesInPieces(f, sought) != 1 {
+			t.Fatalf("%q was not found", sought)
+		}
+		for _, b := range d.blocks {
+			if s := b.sieve.Load(); s != nil {
+				used += s.used
+			}
+		}
+		return used
+	}
+	typed := func(i int) string {
+		insert := fmt.Sprint("quite new words ", i, "!")
+		d.Apply(&Edit{Base: d.Version(), Seen: d.Version(), Patches: []Patch{{At: 300_000, Delete: len(insert), Insert: insert}}})
+		return insert
+	}
+	before, after := columns(typed(0)), 0
+	for i := range 20 {
+		after = columns(typed(1 + i))
+	}
+	if before == 0 || after > before+4 {
+		t.Errorf("20 edits took %d columns, after the first %d", after-before, before)
+	}
 }

@@ -157,7 +157,7 @@ const (
 	maxFrameBytes = 16 << 10
 )
 
-// Server has an express lane for edits, and the limits that keep slow clients from holding a node's memory.
+// Server has an express lane for edits and replaces, and the limits that keep slow clients from holding a node's memory.
 func Server(handler http.Handler) *express.Server {
 	plain := &http.Server{
 		Handler:           handler,
@@ -171,7 +171,7 @@ func Server(handler http.Handler) *express.Server {
 	if s, ok := handler.(*server); ok && s.Verifier != nil {
 		conns.CountByCredential(s.life, plain, s.validCredential)
 	}
-	return express.New(plain, isEdit)
+	return express.New(plain, isExpress)
 }
 
 // OwnerOf names whom a request's connection counts against.
@@ -184,6 +184,11 @@ func (o Options) OwnerOf(r *http.Request) (owner string, known bool) {
 		return "", false
 	}
 	return credential.Name, true
+}
+
+// isExpress takes replaces too, since agents send them between their edits, and a connection that changes lanes costs more than either.
+func isExpress(path string) bool {
+	return isEdit(path) || strings.HasPrefix(path, "/v1/docs/") && strings.HasSuffix(path, "/replace")
 }
 
 func isEdit(path string) bool {

@@ -76,6 +76,9 @@ func (c *conn) write() error {
 	c.out.Reset()
 	c.answer.moveTo(&c.out, now)
 	_, err := c.socket.Write(c.out.Bytes())
+	if c.out.Cap() > maxBody { // A rare answer quotes a long passage, and an idle connection must not keep the room for that.
+		c.out, c.answer.body = bytes.Buffer{}, nil
+	}
 	return err
 }
 
