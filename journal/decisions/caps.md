@@ -48,7 +48,7 @@ Beyond 4,096 rows a day, format 12 did not tell a shard's further agents apart. 
 
 A shard of an earlier moment has a hold again, whose room another shard has since spent. The pool freezes until the sum fits, and turns what a debt cannot pay into an overrun. A cap cannot simply do likewise. It may be overdrawn because it was lowered, and its holds must then stand; and a restart of all sites begins a timeline just as a restore does. We first meant to refuse whenever a cap was overdrawn on a new timeline, which would have taken a paused agent's holds at a restart.
 
-So a hold or a debt under a cap notes that cap's limit, in a few bytes of its extension. On the day of a new timeline it becomes a charge only if all draws fit under that limit or the present one. A granted allowance proves that without a message. For a debt of an earlier day the granter counts that day again. Two shards may each shrink a debt for one excess, as in the pool.
+So a hold or a debt under a cap notes that cap's limit and its shard's timeline, in a few bytes of its extension. On another timeline it becomes a charge only if all draws fit under that limit or the present one. A granted allowance proves that without a message. For a debt of an earlier day the granter counts that day again. Two shards may each shrink a debt for one excess, as in the pool. At first we checked every hold on the day of a new timeline, and an independent check refused a later one by raising its cap and then pausing it. That sequence still refuses a hold that has itself outlived a timeline.
 
 ## Checks
 

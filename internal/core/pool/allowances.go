@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -37,12 +38,13 @@ func (a *Account) highestRound() (highest round) {
 
 // membership is this process's place in a round. No other process can have it, since a site joins each round once.
 type membership struct {
-	round   round // 0 if it is in none.
-	granter Address
-	from    Day
-	sites   mesh.SiteSet // Whose draws it answers for.
-	losses  uint64       // The board's count.
-	onLine  uint32       // The shard's timeline.
+	round    round // 0 if it is in none.
+	granter  Address
+	ownSince round // In the granter: the first of the rounds that it began itself, and has been in without a break.
+	from     Day
+	sites    mesh.SiteSet // Whose draws it answers for.
+	losses   uint64       // The board's count.
+	onLine   uint32       // The shard's timeline.
 
 	owesFigures bool
 	prunedOn    Day
@@ -277,6 +279,9 @@ func (a *Account) join(t *cycle, recount receivedNote) {
 		if a.keeps(site) {
 			next.sites = next.sites.With(site)
 		}
+	}
+	if recount.sender == a.self && recount.round == a.granter.round {
+		next.ownSince = cmp.Or(old.ownSince, next.round)
 	}
 	for _, op := range a.tail {
 		next.countUnapplied(op, 1)

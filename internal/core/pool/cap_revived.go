@@ -10,8 +10,8 @@ import (
 )
 
 // A shard that begins a new timeline may have lost the end of a hold or a debt, whose room under a cap another shard has since spent.
-// A cap that is merely lowered looks the same, and its holds stand. So each notes the limits that it was granted under, and on the
-// day of a new timeline it becomes a charge only if all that is drawn fits under that limit or today's, whichever is higher.
+// A cap that is merely lowered looks the same, and its holds stand. So each notes the timeline and the limits that it was granted under.
+// On another timeline it becomes a charge only if all that is drawn fits under that limit or today's, whichever is higher.
 // Otherwise a hold's edit is refused. A debt is paid as far as it fits, and the rest becomes an overrun, as in the pool (past.go).
 
 // A grantedUnder is a cap on the agent or the matter of a hold or a debt, as it was then.
@@ -21,18 +21,26 @@ type grantedUnder struct {
 }
 
 // limitsNote goes into the extension of a new hold or debt.
-func limitsNote(caps *Caps, s Spender) wire.Extension {
+func (a *Account) limitsNote(caps *Caps, s Spender) wire.Extension {
 	if caps.none() {
 		return ""
 	}
-	var b []byte
+	b := appendNumber(nil, fieldTimeline, uint64(a.timeline))
+	bare := len(b)
 	agent, matter := s.capKeys()
 	for i, key := range [...]CapKey{agent, matter} {
 		if c, capped := caps.On(key); capped {
-			b = protowire.AppendVarint(protowire.AppendTag(b, fieldAgentCap+protowire.Number(i), protowire.VarintType), uint64(c.Limit))
+			b = appendNumber(b, fieldAgentCap+protowire.Number(i), uint64(c.Limit))
 		}
 	}
+	if len(b) == bare {
+		return ""
+	}
 	return wire.Extension(b)
+}
+
+func appendNumber(b []byte, field protowire.Number, number uint64) []byte {
+	return protowire.AppendVarint(protowire.AppendTag(b, field, protowire.VarintType), number)
 }
 
 // mayBeRevived yields the caps that an op must be checked against, because it makes a charge of a hold or a debt.
@@ -44,9 +52,10 @@ func (a *Account) mayBeRevived(op Op) iter.Seq[grantedUnder] {
 		agent, matter := op.spender.capKeys()
 		payer, payersMatter := op.payer().capKeys()
 		for field, value := range fieldsOf(op.Extension) {
-			limit, _ := protowire.ConsumeVarint(value.bytes)
-			if field == fieldAgentCap && agent == payer && !yield(grantedUnder{agent, int64(limit)}) ||
-				field == fieldMatterCap && matter == payersMatter && !yield(grantedUnder{matter, int64(limit)}) {
+			number, _ := protowire.ConsumeVarint(value.bytes)
+			if field == fieldTimeline && number == uint64(a.timeline) || // It comes first.
+				field == fieldAgentCap && agent == payer && !yield(grantedUnder{agent, int64(number)}) ||
+				field == fieldMatterCap && matter == payersMatter && !yield(grantedUnder{matter, int64(number)}) {
 				return
 			}
 		}

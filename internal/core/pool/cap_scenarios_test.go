@@ -149,6 +149,19 @@ func TestHoldsAndDebtsOutlastAPauseAndANewTimeline(t *testing.T) {
 	}
 }
 
+func TestAHoldOfThePresentTimelineAlwaysStands(t *testing.T) {
+	m := newCapModel(0)
+	m.setCap("agent:a", 100)
+	m.restore(1, 0)
+	m.ask(Address{1, 1}, Request{Kind: Reserve, Hold: "hold", Tokens: 60})
+	m.setCap("agent:a", 1000)
+	m.ask(Address{2, 2}, Request{Tokens: 500})
+	m.setCap("agent:a", 0)
+	if !m.ask(Address{1, 0}, Request{Hold: "hold", Tokens: 60}) || m.failure != nil {
+		t.Errorf("its edit is refused: %v", m.failure)
+	}
+}
+
 func TestShardsOfAnyMomentsPassNoCap(t *testing.T) {
 	t.Parallel()
 	for seed := range *capWalks / 5 {
@@ -240,5 +253,48 @@ func TestEarlyDrawsOfUntoldAgentsCountAgainstEveryAgent(t *testing.T) {
 	m.setCap(EachAgent, 100)
 	if m.ask(Address{2, 2}, Request{Tokens: 31}) || !m.ask(Address{2, 2}, Request{Tokens: 30}) || m.failure != nil {
 		t.Errorf("not exactly 30 of the cap are left: %v", m.failure)
+	}
+}
+
+func TestAShardThatCannotWriteKeepsOnlyItsOwnPartOfACap(t *testing.T) {
+	m := newCapModel(0)
+	m.setCap("agent:a", 1000)
+	m.ask(Address{2, 2}, Request{Tokens: 100})
+	m.shards[2].stalled = true
+	for range 4 {
+		m.changeView(1, mesh.Everyone) // This calls for a new round.
+		if !m.ask(Address{1, 1}, Request{Tokens: 150}) || m.failure != nil {
+			t.Fatalf("the other shards cannot spend: %v", m.failure)
+		}
+	}
+	if m.ask(Address{1, 1}, Request{Tokens: 300}); m.failure == nil {
+		t.Fatal("a request was answered, though it needs the room that the stalled shard has")
+	}
+	m.shards[2].stalled, m.failure = false, nil
+	m.settle(mesh.Everyone)
+	if charged, _ := m.charged(); charged != 1000 || m.failure != nil {
+		t.Errorf("%d of 1000 tokens are charged: %v", charged, m.failure)
+	}
+}
+
+// Site 0 is away while site 1 grants 800 to shard 2, which then stalls.
+func TestAGranterThatWasAwayCarriesNoBounds(t *testing.T) {
+	for seed := range uint64(5) { // In some, the granter also restarts.
+		m := newCapModel(seed)
+		m.setCap("agent:a", 1000)
+		m.ask(Address{1, 1}, Request{Tokens: 1})
+		others := mesh.Everyone.Without(0)
+		for shard := range mesh.Shard(capShards) {
+			m.changeView(shard, others)
+		}
+		m.shards[2].replicas[2].waiting = []Request{Request{Tokens: 800, Spender: SpenderOf("d", "a")}.ArrivedAt(m.now)}
+		m.settle(others)
+		m.shards[2].stalled = true
+		m.changeView(0, mesh.Everyone)
+		m.changeView(1, mesh.Everyone)
+		m.ask(Address{1, 1}, Request{Tokens: 500})
+		if charged, _ := m.charged(); charged != 801 {
+			t.Errorf("%d tokens are charged under a cap of 1000", charged)
+		}
 	}
 }

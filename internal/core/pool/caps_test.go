@@ -18,7 +18,7 @@ var capWalks = flag.Uint64("cap-walks", 150, "how many seeds the model of caps w
 
 // A capModel runs real accounts over logs that are only lists, so that a walk of a few milliseconds meets orders of events
 // that the simulator seldom does. Notes are lost, repeated and late; tails are cut; a dropped site goes on as if it were a member;
-// format 13 comes to each site in its own time; caps change; days end; charges are refunded; and each draw is under an agent's cap and a matter's.
+// format 13 comes to each site in its own time; a shard cannot write; caps change; days end; charges are refunded; and each draw is under an agent's cap and a matter's.
 type capModel struct {
 	*rand.Rand
 	now       mesh.Instant
@@ -27,7 +27,8 @@ type capModel struct {
 	boards    [mesh.Sites]*Board
 	days      [mesh.Sites]Day
 	heard     [mesh.Sites]int // How many changes each site has.
-	upgraded  mesh.SiteSet    // The sites that write format 13, beside those that have heard of a cap.
+	stalls    bool
+	upgraded  mesh.SiteSet // The sites that write format 13, beside those that have heard of a cap.
 	changes   []Cap
 	net, late []Ask
 	drawn     map[capDate]int64 // By the committed ops, with no use of the code under test.
@@ -43,6 +44,7 @@ type capShard struct {
 	view      uint64
 	members   mesh.SiteSet
 	timeline  uint32
+	stalled   bool // Its replicas may not write.
 	replicas  [mesh.Sites]capReplica
 }
 
@@ -176,7 +178,7 @@ func (m *capModel) changeView(shard mesh.Shard, members mesh.SiteSet) {
 // serve steers, and then tries the waiting requests. It gives the number that a cap refused.
 func (m *capModel) serve(at Address) (refused int) {
 	r, v := &m.shards[at.Shard].replicas[at.Site], m.inputs(at.Site)
-	if !r.Account.applied.members.Has(at.Site) {
+	if !r.Account.applied.members.Has(at.Site) || m.shards[at.Shard].stalled {
 		return 0
 	}
 	log := func(op Op) {
@@ -283,6 +285,7 @@ func (m *capModel) step() {
 		}
 	case n < 3996:
 		m.changeView(at.Shard, mesh.Everyone&^mesh.SiteSet(1<<m.IntN(4)))
+		s.stalled = m.stalls && at.Shard == capShards-1 && !s.stalled
 	case n < 3999:
 		m.changeCap(at.Site)
 	case m.IntN(2) == 0:
@@ -342,7 +345,7 @@ func (m *capModel) drain() {
 		m.days[site] = slices.Max(m.days[:])
 	}
 	for shard := range mesh.Shard(capShards) {
-		if m.shards[shard].members != members {
+		if m.shards[shard].stalled = false; m.shards[shard].members != members {
 			m.changeView(shard, members)
 		}
 	}
@@ -394,7 +397,7 @@ func TestNoWalkPassesOrStrandsACap(t *testing.T) {
 	capped := 0
 	for seed := range *capWalks {
 		m := newCapModel(seed)
-		if m.upgraded = mesh.Everyone; seed%3 == 0 {
+		if m.upgraded, m.stalls = mesh.Everyone, seed%2 == 0; seed%3 == 0 {
 			m.upgraded = mesh.SiteSet(m.IntN(1 << mesh.Sites))
 			m.spendEarly()
 		}

@@ -131,7 +131,7 @@ func (a *Account) priceDebt(v Inputs, day Day, req Request, d *debt) (p price) {
 	switch {
 	case d == nil && req.Kind == Owe:
 		p.op = Op{kind: opOwe, Day: day, Tokens: req.Tokens, hold: req.Hold, at: expires, holder: refTo(req.Holder), spender: req.Spender, model: modelNamed(req.Model)}
-		p.op.Extension = limitsNote(&v.Board.Caps, req.Spender)
+		p.op.Extension = a.limitsNote(&v.Board.Caps, req.Spender)
 		p.needs[today] = req.Tokens
 		return p
 	case d == nil, req.Kind == Owe:

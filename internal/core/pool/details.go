@@ -54,8 +54,9 @@ const (
 	fieldCacheWriteRate
 	fieldOutputRate
 	fieldRatesKnown
-	fieldAgentCap // These two are not Details: see limitsNote.
+	fieldAgentCap // These three are not Details: see limitsNote.
 	fieldMatterCap
+	fieldTimeline
 )
 
 // Extension leaves out what is zero. Two that are joined read as one that has the fields of both.

@@ -44,6 +44,7 @@ type recount struct {
 	counted    [mesh.Shards]mesh.SiteSet // The sites whose draws are in some account's figures,
 	reporters  [mesh.Shards]mesh.SiteSet // and those accounts.
 	complete   bool
+	carried    carry
 	capsLacked bool // Some account has not had these caps, and never will if changes reach it in another order.
 
 	funds   map[capDay]*fund
@@ -106,11 +107,11 @@ func (b *Board) capTimelines(day Day) uint64 { return b.timelinesDigest(day.On(0
 
 func (a *Account) isGranter() bool { return a.self == Address{LimitShard, a.ahead.members.First()} }
 
-func (g *granter) fund(on capDay) *fund {
-	if g.funds[on] == nil {
-		g.funds[on] = &fund{bounds: map[Address]bound{}}
+func (r *recount) fund(on capDay) *fund {
+	if r.funds[on] == nil {
+		r.funds[on] = &fund{bounds: map[Address]bound{}}
 	}
-	return g.funds[on]
+	return r.funds[on]
 }
 
 // raise never lowers either of an account's totals.
@@ -137,6 +138,8 @@ func (g *granter) hear(a *Account, t *cycle, note receivedNote) {
 	case note.kind == noteFigures:
 	case note.kind == noteLacksCaps:
 		g.capsLacked = g.capsLacked || isOfRound
+	case isOfRound && !g.complete && !g.reporters[note.sender.Shard].Has(note.sender.Site):
+		g.wantedAt = mesh.At(t.Now) // A grant builds on the account's figures. It asks again once it has sent them.
 	case isOfRound:
 		g.hearWants(t, note)
 	default: // While it counts, it hears from those that have yet to join.
@@ -163,7 +166,13 @@ func (g *granter) count(figures receivedNote) {
 	for _, line := range figures.lines {
 		if line.day >= g.from {
 			g.fund(line.capDay).raise(from, line.top, 0)
+			if g.carried.root != 0 { // The figure is part of what is carried, and may be below zero.
+				g.addCarried(from.Shard, line.capDay, -line.top)
+			}
 		}
+	}
+	if g.counted[from.Shard] == mesh.Everyone {
+		g.dropCarried(from.Shard)
 	}
 }
 
@@ -202,7 +211,7 @@ func (g *granter) work(a *Account, t *cycle) {
 	if g.round != 0 && !g.complete {
 		g.complete = !slices.ContainsFunc(shardNumbers, func(s mesh.Shard) bool { return members[s] != 0 && g.counted[s] != mesh.Everyone })
 	}
-	if g.complete {
+	if g.complete || g.carries(a) {
 		g.serve(a, t)
 	}
 	// After a view change, an account that it waits for may never answer, and one that it has not counted may have freed room.
@@ -234,10 +243,12 @@ var shardNumbers = func() (shards []mesh.Shard) {
 func (g *granter) begin(a *Account, t *cycle, views [mesh.Shards]uint64) {
 	g.highest = max(max(g.highest, a.highestRound())>>2+1, round(t.Wall.UnixMilli()))<<2 | round(a.self.Site)
 	changes, caps := t.Board.Caps.state()
+	old := g.recount
 	g.isDue, g.recount = false, recount{
 		round: g.highest, from: g.firstDay(t), basis: basis{t.Board.capTimelines(t.day), caps}, capChanges: changes, views: views, began: mesh.At(t.Now),
 		funds: map[capDay]*fund{}, wanted: map[capDay]bool{},
 	}
+	g.carryFrom(&old)
 }
 
 // An outbox gathers a cycle's lines for each account.
@@ -267,8 +278,12 @@ func (g *granter) serve(a *Account, t *cycle) {
 			if g.funds[capDay{day: on.day}] != nil {
 				c.Limit = min(f.total, 0) - 1 // Some of the date's draws are lost, so it counts as overdrawn.
 			}
-			f.grant(on, c, grants)
-			g.recallFor(t, on, c, recalls)
+			if g.complete || c.since <= g.carried.capChanges {
+				f.grant(on, c, grants)
+			}
+			if g.complete {
+				g.recallFor(t, on, c, recalls)
+			}
 		} else {
 			f.wants, f.recalledFor = nil, nil
 			g.isDue = g.isDue || capped
