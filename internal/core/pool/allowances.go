@@ -68,6 +68,7 @@ type allowance struct {
 	granted bool
 
 	block       int64
+	lowAt       int64 // It asks ahead when less than this is left.
 	askedAt     mesh.Moment
 	askedToWait bool // Requests waited when it asked.
 	askedAhead  bool // It has asked for the next day too.
@@ -184,7 +185,7 @@ func (a *Account) Capped(board *Board, op Op) bool {
 
 // askAheadIfLow also has the next day's first room asked for, so that nobody waits at midnight.
 func (m *membership) askAheadIfLow(on capDay, al *allowance, left int64) {
-	if left < al.block/2 {
+	if left < al.lowAt {
 		m.low[on] = true
 	}
 	if !al.askedAhead {
@@ -288,7 +289,7 @@ func (a *Account) join(t *cycle, recount receivedNote) {
 	}
 	for on, al := range old.allowances {
 		if c, capped := t.Board.Caps.On(on.key); capped && c.Version == al.version && al.granted && on.day >= next.from && old.losses == losses {
-			next.allowances[on] = &allowance{version: al.version, top: max(a.room(on, al), 0), told: true, granted: true, block: al.block, askedAhead: al.askedAhead}
+			next.allowances[on] = &allowance{version: al.version, top: max(a.room(on, al), 0), told: true, granted: true, block: al.block, lowAt: al.lowAt, askedAhead: al.askedAhead}
 		}
 	}
 	a.joined = next
@@ -351,6 +352,7 @@ func (a *Account) takeGrants(t *cycle, note receivedNote) {
 	for _, line := range note.lines {
 		if al := a.hearOf(t, line); al != nil {
 			al.granted, al.askedAt = al.granted || line.waits, mesh.Moment{}
+			al.lowAt = (min(al.block, a.room(line.capDay, al)) + 1) / 2 // The granter may give far less than a block.
 			if line.asked > al.recalledSince {
 				al.recalledSince, al.most = line.asked, line.most
 			}

@@ -298,3 +298,25 @@ func TestAGranterThatWasAwayCarriesNoBounds(t *testing.T) {
 		}
 	}
 }
+
+// The cap is small, so every grant is far less than the block that is asked for.
+func TestABusyAccountSeldomAsksAheadAndNeverWaits(t *testing.T) {
+	const edits = 100
+	m := newCapModel(0)
+	m.setCap("agent:a", 37_500)
+	at, asks := Address{1, 1}, 0
+	m.ask(at, Request{Tokens: 125})
+	for range edits {
+		r := &m.shards[at.Shard].replicas[at.Site]
+		r.waiting = []Request{Request{Tokens: 125, Spender: SpenderOf("d", "a")}.ArrivedAt(m.now)}
+		if m.serve(at); len(r.waiting) > 0 {
+			t.Fatal("an edit waits")
+		}
+		m.serve(at)
+		asks += len(m.net)
+		m.settle(mesh.Everyone)
+	}
+	if t.Logf("%d asks", asks); asks > edits/8 {
+		t.Errorf("it asks %d times in %d edits", asks, edits)
+	}
+}

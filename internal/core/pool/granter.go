@@ -308,13 +308,20 @@ func (f *fund) grant(on capDay, c Cap, out outbox) {
 		})
 	}
 	if len(f.unanswered) == 0 {
+		left, outbid := c.Limit-f.total, map[Address]bool{}
 		for _, w := range f.recalledFor {
 			if covers(w, w.least) {
 				reachTo(w, w.need)
+			} else {
+				outbid[w.by] = max(w.least-f.reach(w.by), 0) <= left
 			}
 		}
 		for _, w := range f.recalledFor {
-			answer(w, w.asked)
+			if !outbid[w.by] {
+				answer(w, w.asked)
+			} else if !slices.ContainsFunc(f.wants, func(later want) bool { return later.by == w.by }) {
+				f.wants = append(f.wants, w) // The request that took its room may be gone, which the next recall will show.
+			}
 		}
 		f.recalledFor = nil
 	}
