@@ -26,6 +26,16 @@ type Reader interface {
 	Keys(from, to []byte, visit func(key []byte) bool) error
 }
 
+// ScanOnce is Scan for rows that a start reads, and nothing reads again. A reader that has a cache may keep them out of it.
+func ScanOnce(r Reader, from, to []byte, visit func(key, value []byte) bool) error {
+	if cached, can := r.(interface {
+		ScanOnce(from, to []byte, visit func(key, value []byte) bool) error
+	}); can {
+		return cached.ScanOnce(from, to, visit)
+	}
+	return r.Scan(from, to, visit)
+}
+
 // Damageable is a Reader that can reach the end of a span without passing through the damage in it.
 type Damageable interface {
 	Reader

@@ -23,3 +23,8 @@ func (d lastRoom) Commit(batch kv.Batch) error {
 	}
 	return d.Disk.Commit(batch)
 }
+
+// ScanOnce passes on what kv.ScanOnce looks for.
+func (d lastRoom) ScanOnce(from, to []byte, visit func(key, value []byte) bool) error {
+	return kv.ScanOnce(d.Disk, from, to, visit)
+}

@@ -422,5 +422,8 @@ var mutants = []mutant{
 	one("cap-yields-twice", "core/pool/granter.go", "max(old.yielded, yielded)", "old.yielded + yielded"),
 	one("cap-forgets-early-draws", "core/pool/cap_draws.go", "key.row()), early[key])", "key.row()), early[0])"),
 	one("cap-trusts-a-revived-hold", "core/pool/cap_revived.go", "if op.frees == 0 || op.Tokens == 0 ||", "if true ||"),
+	one("cap-carried-past-another-granter", "core/pool/granter_carry.go", " && m.ownSince != 0 && m.ownSince <= g.carried.root", ""),
+	one("cap-carried-before-commit", "core/pool/granter_carry.go", " && g.reporters[LimitShard].Has(a.self.Site)", ""),
+	one("cap-carried-across-a-change", "core/pool/granter.go", "g.complete || c.since <= g.carried.capChanges", "true"),
 	one("cap-forgets-refunds", "core/pool/account.go", "\t\ta.applied.addUnderCaps(site, op.Day, op.payer(), -op.Tokens)\n", ""),
 }

@@ -128,6 +128,7 @@ type List struct {
 
 	unsavedSettings  map[uint64][]byte // by their checksums
 	settingsOutdated bool              // access lacks a change of which are void
+	settingsAtReturn int               // how many it had when it last returned memory
 	partsMoved       map[string]int    // for each peer whose last answer was partial
 	readingFor       map[string]bool   // those whose answer is being read from the disk
 
@@ -200,6 +201,7 @@ func (l *List) Run(ctx context.Context) {
 		hurried := holding || !l.currentAt(time.Now().Add(compareEvery/2))
 		l.compare(hurried)
 		l.retrySettings()
+		l.returnMemory()
 		pause := compareEvery
 		if hurried {
 			pause = retryEvery

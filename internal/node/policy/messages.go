@@ -55,7 +55,7 @@ func (l *List) readDifference(from string, d *pb.PolicyMessage_Difference) {
 		standing: decodeStanding(d.Standing), origin: origin(d.Origin), lineage: decodeLineage(d.Lineage),
 	}
 	settings, err := unpackSettings(d.Settings)
-	if err == nil && a.isPartial {
+	if err == nil && (a.isPartial || len(settings) > fewSettings && !l.wantsWhole()) {
 		settings, err = nil, l.takePage(a, settings)
 	}
 	if err != nil {

@@ -57,6 +57,7 @@ func (l *List) notePartial(peer string, a answer) {
 // takePage reads a few settings at a time, since they take five times their bytes until the list has them.
 func (l *List) takePage(a answer, page [][]byte) error {
 	const atOnce = 2000
+	a.isPartial = true
 	for some := range slices.Chunk(page, atOnce) {
 		records, err := l.readAll(some)
 		if err != nil {
@@ -67,6 +68,13 @@ func (l *List) takePage(a answer, page [][]byte) error {
 		l.mu.Unlock()
 	}
 	return nil
+}
+
+// wantsWhole reports whether an answer may have to replace the list, in one step.
+func (l *List) wantsWhole() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.wanted != nil
 }
 
 // differingFrom gives the checksums for one page, in order.

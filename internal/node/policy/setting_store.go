@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"log/slog"
+	"runtime/debug"
 	"slices"
 
 	"quillmesh.dev/quillmesh/internal/identity/access"
@@ -72,7 +73,7 @@ func (s *settingSet) summary() []uint64 {
 
 // readSettings follows the reading of the other records, so that each is judged as it comes.
 func (l *List) readSettings() error {
-	return l.config.Disk.Scan(settingsTable, settingsTable.End(), func(key, value []byte) bool {
+	return kv.ScanOnce(l.config.Disk, settingsTable, settingsTable.End(), func(key, value []byte) bool {
 		if r, err := decodeStored(kv.LastNumber(key), value); err != nil {
 			slog.Error("a matter or a filing on disk is unreadable, and will be fetched again from the other nodes", "error", err)
 		} else {
@@ -80,6 +81,19 @@ func (l *List) readSettings() error {
 		}
 		return true
 	})
+}
+
+// returnMemory acts once many settings have been read or fetched. They leave more garbage than they keep, which a quiet node would hold for minutes.
+func (l *List) returnMemory() {
+	l.mu.Lock()
+	isDue := l.records.settings.count-l.settingsAtReturn > fewSettings && len(l.unsavedSettings) == 0 && l.Complete()
+	if isDue {
+		l.settingsAtReturn = l.records.settings.count
+	}
+	l.mu.Unlock()
+	if isDue {
+		go debug.FreeOSMemory()
+	}
 }
 
 var errSettingUnread = problem.New(problem.Recovering, "this node cannot read a matter or a filing from its disk: ask another, and tell the operator if this lasts")

@@ -33,7 +33,7 @@ func TestANodeStartsWithAFirmsMatters(t *testing.T) {
 			c.Want(200, c.Once(far, c.Admin, "GET /v1/matters/"+matter, ""))
 			time.Sleep(2 * time.Second)
 			usage, _ := far.Usage()
-			t.Logf("%s: ready after %v, and then %+v", how, took.Round(10*time.Millisecond), usage)
+			t.Logf("%s: ready after %v, and then %d MB resident, of at most %d", how, took.Round(10*time.Millisecond), usage.Resident/1e6, usage.Peak/1e6)
 		}
 	}
 	change := func() { c.Want(200, c.Do(c.Nodes[0], c.Admin, "PUT /v1/matters/new", `{"title":"New"}`)) }

@@ -30,6 +30,17 @@ func (s *Store) Scan(from, to []byte, visit func(key, value []byte) bool) error 
 	return s.scan(s.db, from, to, visit)
 }
 
+// ScanOnce is Scan for rows that will not be read again. It leaves none in the cache, which it empties, so it is for a start.
+func (s *Store) ScanOnce(from, to []byte, visit func(key, value []byte) bool) error {
+	era, err := s.users.enter()
+	if err != nil {
+		return err
+	}
+	defer s.users.leave(era)
+	defer s.cache.Reserve(int(s.cache.MaxSize()))()
+	return s.scan(s.db, from, to, visit)
+}
+
 // Keys is Scan without the values, which may be large.
 func (s *Store) Keys(from, to []byte, visit func(key []byte) bool) error {
 	era, err := s.users.enter()
