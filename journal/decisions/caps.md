@@ -50,6 +50,30 @@ A shard of an earlier moment has a hold again, whose room another shard has sinc
 
 So a hold or a debt under a cap notes that cap's limit and its shard's timeline, in a few bytes of its extension. On another timeline it becomes a charge only if all draws fit under that limit or the present one. A granted allowance proves that without a message. For a debt of an earlier day the granter counts that day again. Two shards may each shrink a debt for one excess, as in the pool. At first we checked every hold on the day of a new timeline, and an independent check refused a later one by raising its cap and then pausing it. That sequence still refuses a hold that has itself outlived a timeline.
 
+## A shard that cannot write
+
+Any view change calls for a new round, and a round needs every shard. So one that waited stopped all capped spending (`caps-3`). Now a granter carries its last complete round's bounds for the shards that have not reported, and goes on granting. That is sound if no other granter has granted meanwhile, and any other must first have counted this one's own account. It recalls and refuses nothing until the round is complete, and serves no cap that has changed.
+
+The model found two flaws in our first version, which had looked right on paper:
+
+- It granted to an account whose figures were still on their way. They then included the grant, which was given twice (walk 179).
+- It added a shard's first figures to what it carried, "to be safe". One site's figure can be below zero, if it freed another's hold (walk 753).
+
+Walk 1,674 then refused the last token of a cap. One recall had served two wants, and given the token to a request that was gone. A want that is outbid so now waits for another recall. Since then 6,000 walks pass, in half of which a shard stalls.
+
+A granter that has restarted has no bounds, and cannot have any: the waiting shard's logs may hold draws under allowances that were only in memory. To close that, grants would have to be logged, which is the third design above.
+
+## Every agent is counted
+
+A shard has a row for each agent that has paid in it today, with no bound (`many-agents`). We found no small mend that keeps a cap exact:
+
+| design | why not |
+| --- | --- |
+| Beyond some number, count the rest as one, as budgets do | A cap that is set at noon would refuse agents that have spent nothing. |
+| Count the rest in buckets, by hash | Safe, but `used` is wrong by the other agents in 64 shards' buckets. |
+| Refuse further agents | It refuses ordinary work. |
+| Shelve the uncapped rows at each checkpoint, as closed days are | Exact, and the way to go, but not built. Under `agent:*` every agent is capped, so the figures, the allowances and the granter's funds need paging too. |
+
 ## Checks
 
 The model is `TestNoWalkPassesOrStrandsACap`. It runs the real accounts over logs that are only lists, and so needs no second copy of the rules. It has what the first model left out: midnight, refunds, and two caps on one edit. 1,000 walks made 34,309 draws under a cap, passed none, and could each then spend all that was left, with a site away or not. A third of its walks begin in format 12. Restores have walks of their own (`TestShardsOfAnyMomentsPassNoCap`), and clocks that go back are in the simulator.
