@@ -48,7 +48,9 @@ Beyond 4,096 rows a day, format 12 did not tell a shard's further agents apart. 
 
 A shard of an earlier moment has a hold again, whose room another shard has since spent. The pool freezes until the sum fits, and turns what a debt cannot pay into an overrun. A cap cannot simply do likewise. It may be overdrawn because it was lowered, and its holds must then stand; and a restart of all sites begins a timeline just as a restore does. We first meant to refuse whenever a cap was overdrawn on a new timeline, which would have taken a paused agent's holds at a restart.
 
-So a hold or a debt under a cap notes that cap's limit and its shard's timeline, in a few bytes of its extension. On another timeline it becomes a charge only if all draws fit under that limit or the present one. A granted allowance proves that without a message. For a debt of an earlier day the granter counts that day again. Two shards may each shrink a debt for one excess, as in the pool. At first we checked every hold on the day of a new timeline, and an independent check refused a later one by raising its cap and then pausing it. That sequence still refuses a hold that has itself outlived a timeline.
+So a hold or a debt under a cap notes that cap's version and its shard's timeline, in its extension. On another timeline, and under the same version, it becomes a charge only if all draws fit, leaving out providers' overruns. A granted allowance proves that without a message. For a debt of an earlier day the granter counts that day again. Two shards may each shrink a debt for one excess, as in the pool.
+
+Our first version noted the limit, and passed the model and the simulator's default seeds. An independent check had it refuse a sound hold, by raising the cap and then pausing it. And 10 of some 260 further seeds failed. It shrank sound debts after a restart of all sites, and for a debt from before the clocks went back it began rounds for ever.
 
 ## A shard that cannot write
 
@@ -103,4 +105,4 @@ A paid edit under no cap has no more waits or messages. It adds to one or two ro
 
 - One granter serves all caps, at the first site. An agent's first use of a shard at the farthest site waits 240 ms more. An agent that roams over all shards pays that up to 64 times, on its first day.
 - The first request under a cap that has just changed waits for a round: about 0.5 s. While caps change at several sites at once, without a pause, no round completes, since no two nodes have had the same digest. A recount could name the changed versions instead.
-- A hold that was granted before its cap was set or lowered stands, as the contract says, even if a restore has brought it back.
+- A hold that was granted before its cap was set or changed stands, as the contract says, even if a restore has brought it back.

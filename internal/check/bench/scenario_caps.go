@@ -30,7 +30,7 @@ func caps() *Scenario {
 		setting, setErr := setAll("while the caps are set", limit)
 		capped, cappedErr := r.hold(ctx, "capped", p, length)
 		_, removeErr := setAll("while the caps are removed", nil)
-		freeAgain, err := r.hold(ctx, "under no cap again", p, length) // An older text costs more by itself.
+		freeAgain, err := r.hold(ctx, "under no cap again", p, length)                                     // An older text costs more by itself.
 		if err = cmp.Or(freeErr, setErr, cappedErr, removeErr, err, sleep(ctx, time.Second)); err != nil { // for the last edits to be answered
 			return err
 		}

@@ -256,7 +256,7 @@ func (a *Account) priceHold(v Inputs, day Day, req Request) (p price) {
 	case c == nil:
 		expires := v.Wall.Add(v.WallLag + req.TTL).UnixMilli()
 		p.op = Op{kind: opHold, Day: day, Tokens: req.Tokens, hold: req.Hold, at: expires, holder: refTo(req.Holder), spender: req.Spender}
-		p.op.Extension = a.limitsNote(&v.Board.Caps, req.Spender)
+		p.op.Extension = a.capsNote(&v.Board.Caps, req.Spender)
 		p.needs[today] = req.Tokens
 	case c.expires <= v.Wall.UnixMilli():
 		// Its keeper may be lost, so ask for it as a release would.

@@ -75,6 +75,7 @@ type allowance struct {
 
 	recalledSince mesh.Instant // After this, all idle room was recalled,
 	most          int64        // and the allowance could reach no further than this.
+	overruns      int64        // Of all accounts, in what the granter had counted.
 }
 
 // isMember reports whether the allowances still hold.
@@ -214,9 +215,7 @@ func (a *Account) weighCaps(t *cycle, req Request, op Op) {
 	if verdict, _ := a.capVerdict(t.Board, req, op); verdict == OverCap || t.Board.Caps.none() {
 		return
 	}
-	if req.Kind != Settle {
-		a.fitUnderCaps(t, req, op)
-	}
+	a.fitUnderCaps(t, req, op)
 	for key, tokens := range op.capDraws() {
 		on := capDay{key, op.Day}
 		if s, capped := a.standingUnder(t.Board, on, req); capped && tokens > 0 {
@@ -307,7 +306,7 @@ func (a *Account) reportFigures(t *cycle) {
 	}
 	bounds := map[capDay]int64{}
 	for on, bySite := range a.capDrawsFrom(m.from) {
-		if _, capped := t.Board.Caps.On(on.key); capped || on.key == untoldAgents {
+		if _, capped := t.Board.Caps.On(on.key); capped || on.key == untoldAgents || on.key == overruns {
 			bounds[on] += m.ownPart(bySite)
 		}
 	}
@@ -354,7 +353,7 @@ func (a *Account) takeGrants(t *cycle, note receivedNote) {
 			al.granted, al.askedAt = al.granted || line.waits, mesh.Moment{}
 			al.lowAt = (min(al.block, a.room(line.capDay, al)) + 1) / 2 // The granter may give far less than a block.
 			if line.asked > al.recalledSince {
-				al.recalledSince, al.most = line.asked, line.most
+				al.recalledSince, al.most, al.overruns = line.asked, line.most, line.least
 			}
 		}
 	}

@@ -58,7 +58,10 @@ func (b *book) drawUnderCaps(site mesh.Site, op Op) {
 	for key, tokens := range op.capDraws() {
 		b.drawnOn(op.Day).add(key.row(), site, tokens)
 	}
-	b.addUnderCaps(site, op.Day, op.spender, op.overrunUnderCaps())
+	if tokens := op.overrunUnderCaps(); tokens > 0 && op.spender.matter != 0 {
+		b.addUnderCaps(site, op.Day, op.spender, tokens)
+		b.drawnOn(op.Day).add(overruns.row(), site, tokens)
+	}
 }
 
 func (b *book) addUnderCaps(site mesh.Site, day Day, s Spender, tokens int64) {

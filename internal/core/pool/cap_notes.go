@@ -48,6 +48,7 @@ type capLine struct {
 	yielded int64
 
 	// An account wants its allowance to reach this far: for the smallest request that waits, for all of them, and for the next seconds.
+	// In a grant, least is the day's overruns.
 	least, need, wish int64
 	waits             bool         // Requests do. In a grant: the allowance may be used.
 	asked             mesh.Instant // When the want was sent. In a grant, if not 0: all idle room was recalled since, and the allowance can reach no further than most.

@@ -149,16 +149,30 @@ func TestHoldsAndDebtsOutlastAPauseAndANewTimeline(t *testing.T) {
 	}
 }
 
-func TestAHoldOfThePresentTimelineAlwaysStands(t *testing.T) {
+func TestAHoldFromBeforeAChangeOfItsCapStands(t *testing.T) {
 	m := newCapModel(0)
 	m.setCap("agent:a", 100)
-	m.restore(1, 0)
 	m.ask(Address{1, 1}, Request{Kind: Reserve, Hold: "hold", Tokens: 60})
+	m.restore(1, len(m.shards[1].committed))
 	m.setCap("agent:a", 1000)
 	m.ask(Address{2, 2}, Request{Tokens: 500})
 	m.setCap("agent:a", 0)
 	if !m.ask(Address{1, 0}, Request{Hold: "hold", Tokens: 60}) || m.failure != nil {
 		t.Errorf("its edit is refused: %v", m.failure)
+	}
+}
+
+func TestAProvidersOverrunShrinksNoOtherDebt(t *testing.T) {
+	m := newCapModel(0)
+	m.setCap("agent:a", 100)
+	m.ask(Address{1, 1}, Request{Kind: Owe, Hold: "running", Tokens: 50})
+	m.ask(Address{2, 2}, Request{Kind: Owe, Hold: "dear", Tokens: 50})
+	m.ask(Address{2, 2}, Request{Kind: ReportUsage, Hold: "dear", Tokens: 80})
+	m.restore(1, len(m.shards[1].committed))
+	m.days = [mesh.Sites]Day{dayOf(1, 4), dayOf(1, 4), dayOf(1, 4)} // The clocks go back too.
+	m.expire()
+	if charged, overrun := m.charged(); charged != 100 || overrun != 30 || m.failure != nil {
+		t.Errorf("%d of 100 tokens are charged, and the overrun is %d, not 30: %v", charged, overrun, m.failure)
 	}
 }
 

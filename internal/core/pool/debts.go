@@ -131,7 +131,7 @@ func (a *Account) priceDebt(v Inputs, day Day, req Request, d *debt) (p price) {
 	switch {
 	case d == nil && req.Kind == Owe:
 		p.op = Op{kind: opOwe, Day: day, Tokens: req.Tokens, hold: req.Hold, at: expires, holder: refTo(req.Holder), spender: req.Spender, model: modelNamed(req.Model)}
-		p.op.Extension = a.limitsNote(&v.Board.Caps, req.Spender)
+		p.op.Extension = a.capsNote(&v.Board.Caps, req.Spender)
 		p.needs[today] = req.Tokens
 		return p
 	case d == nil, req.Kind == Owe:
@@ -222,6 +222,7 @@ func (t *cycle) shrink(d *debt, excess int64) {
 	if excess = min(excess, d.tokens); excess > 0 {
 		op := d.about(opReport)
 		op.Tokens, op.overrun, op.at = d.tokens-excess, excess, d.expires
+		op.Extension = markShrunk(op.Extension)
 		t.ops, t.closing = append(t.ops, op), append(t.closing, holdKey{id: d.id})
 	}
 }

@@ -54,9 +54,10 @@ const (
 	fieldCacheWriteRate
 	fieldOutputRate
 	fieldRatesKnown
-	fieldAgentCap // These three are not Details: see limitsNote.
+	fieldAgentCap // These four are not Details: see cap_revived.go.
 	fieldMatterCap
 	fieldTimeline
+	fieldShrunk
 )
 
 // Extension leaves out what is zero. Two that are joined read as one that has the fields of both.

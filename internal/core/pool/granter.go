@@ -279,7 +279,7 @@ func (g *granter) serve(a *Account, t *cycle) {
 				c.Limit = min(f.total, 0) - 1 // Some of the date's draws are lost, so it counts as overdrawn.
 			}
 			if g.complete || c.since <= g.carried.capChanges {
-				f.grant(on, c, grants)
+				f.grant(on, c, g.fund(capDay{overruns, on.day}).total, grants)
 			}
 			if g.complete {
 				g.recallFor(t, on, c, recalls)
@@ -297,14 +297,14 @@ func (g *granter) serve(a *Account, t *cycle) {
 }
 
 // grant meets the wants that it can, and answers those whose recall has ended. The others wait for the next.
-func (f *fund) grant(on capDay, c Cap, out outbox) {
+func (f *fund) grant(on capDay, c Cap, overrun int64, out outbox) {
 	reachTo := func(w want, goal int64) {
 		f.raise(w.by, max(min(goal-f.reach(w.by), c.Limit-f.total), 0), 0)
 	}
 	covers := func(w want, goal int64) bool { return max(goal-f.reach(w.by), 0) <= c.Limit-f.total }
 	answer := func(w want, recalledSince mesh.Instant) {
 		out[w.by] = append(out[w.by], capLine{
-			capDay: on, version: c.Version, top: f.bounds[w.by].top, waits: f.total <= c.Limit, asked: recalledSince, most: f.reach(w.by) + c.Limit - f.total,
+			capDay: on, version: c.Version, top: f.bounds[w.by].top, waits: f.total <= c.Limit, asked: recalledSince, least: overrun, most: f.reach(w.by) + c.Limit - f.total,
 		})
 	}
 	if len(f.unanswered) == 0 {
