@@ -28,7 +28,7 @@ And a redundant mutant fails if a trial crashes or hangs, which used to count as
 
 ## What the first whole run found
 
-None was a bug in the product. The first five had passed every scenario, their own packages' tests and the first seeds. We wrote their tests without waiting for all 2,000.
+None of these showed a bug in the product. The first five had passed every scenario, their own packages' tests and the first seeds. We wrote their tests without waiting for all 2,000.
 
 | mutant | why nothing noticed | what catches it |
 | --- | --- | --- |
@@ -40,3 +40,8 @@ None was a bug in the product. The first five had passed every scenario, their o
 | `review-any-site-decides` | It left a variable unused, and did not compile. | mended; a scenario comes out differently |
 
 `skip-missing-payload` makes the scenario `large-edit` run for minutes and take gigabytes, so its recorded catcher is a seed, put there by hand.
+
+**The search for the redundant mutants found a failure of the real code,** in 5579637ab too: `-run TestSettingsKeepTheirOrder -seed 126`. Until it is mended, `make mutants` fails.
+C restarts on an earlier disk, the only one that installed a view which began a timeline. The other two, with another disk at C, have begun a second timeline from the same fork.
+The earlier disk counts all that it holds as perhaps acknowledged (`mayBeCommitted`), and stops as if edits had been given up, though nobody gave an override. The oracle reports no loss up to that stop.
+`-run TestSeeds -seed 125000000159` ends with the same stop, in a replaced process of B. Both look like the known issue `set-aside-1`, which the oracle does not excuse. No seed was changed or left out.

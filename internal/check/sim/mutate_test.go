@@ -113,13 +113,25 @@ func (h *hunt) expectCatch(t *testing.T, m mutant, p program) {
 	t.Errorf("it survives")
 }
 
+// expectNoBreach lets scenarios come out differently, but no trial break a promise or fail to end.
+// It is long, so -skip can resume it.
 func (h *hunt) expectNoBreach(t *testing.T, p program) {
-	// Scenarios may come out differently, but no trial may break a promise or fail to end.
-	for _, trials := range [][]trial{h.scenarios, slices.Concat(seedRounds(h.seeds, 0)...)} {
-		for _, found := range try(t, p, trials) {
-			if found.verdict == breaks || found.verdict == unfinished {
-				t.Fatalf("it is not redundant after all: %v: %s", found.trial, found.detail)
+	trials := slices.Concat(h.scenarios, slices.Concat(seedRounds(h.seeds, 0)...))
+	trials = slices.DeleteFunc(trials, func(tr trial) bool { return tr.skip < int(*skip) })
+	for batch := range slices.Chunk(trials, 100) {
+		t.Logf("to resume here, pass -skip %d", batch[0].skip)
+		for len(batch) > 0 {
+			outcomes := try(t, p, batch)
+			for _, found := range outcomes {
+				if found.verdict == passes || found.verdict == differs {
+					continue
+				}
+				if search(t, h.sound, []trial{found.trial}).verdict == passes {
+					t.Fatalf("it is not redundant after all: %v: %s", found.trial, found.detail)
+				}
+				t.Errorf("%v fails without the mutant too: %s", found.trial, found.detail)
 			}
+			batch = batch[len(outcomes):]
 		}
 	}
 	fmt.Printf("| %s | nothing | redundant |\n", p.mutant)
@@ -133,7 +145,7 @@ func search(t *testing.T, p program, trials []trial) outcome {
 // cores is shared by all mutants, so that the last long search has the whole machine.
 var cores = make(chan struct{}, runtime.GOMAXPROCS(0))
 
-// try starts the trials in their order, as cores come free, until one breaks a promise.
+// try starts the trials in their order, as cores come free, until one breaks a promise. It returns the outcomes of those that it started.
 func try(t *testing.T, p program, trials []trial) []outcome {
 	var (
 		outcomes = make([]outcome, len(trials))
@@ -143,7 +155,8 @@ func try(t *testing.T, p program, trials []trial) []outcome {
 	for i, trial := range trials {
 		if cores <- struct{}{}; broken.Load() {
 			<-cores
-			break
+			running.Wait()
+			return outcomes[:i]
 		}
 		running.Go(func() {
 			defer func() { <-cores }()
