@@ -44,4 +44,4 @@ None of these showed a bug in the product. The first five had passed every scena
 **The search for the redundant mutants found a failure of the real code,** in 5579637ab too: `-run TestSettingsKeepTheirOrder -seed 126`. Until it is mended, `make mutants` fails.
 C restarts on an earlier disk, the only one that installed a view which began a timeline. The other two, with another disk at C, have begun a second timeline from the same fork.
 The earlier disk counts all that it holds as perhaps acknowledged (`mayBeCommitted`), and stops as if edits had been given up, though nobody gave an override. The oracle reports no loss up to that stop.
-`-run TestSeeds -seed 125000000159` ends with the same stop, in a replaced process of B. Both look like the known issue `set-aside-1`, which the oracle does not excuse. No seed was changed or left out.
+`-run TestSeeds -seed 125000000159` ends with the same stop, in a replaced process of B. Both fit the known issue `set-aside-1`, which the oracle does not excuse. No seed was changed or left out.
