@@ -83,7 +83,7 @@ Each is a record of one build. The fixes that it led to stand, but its figures a
 - [Search, and what needs me](check-of-search.md): no leak, but an index that every reboot threw away, and erasures that rewrote it many times over.
 - [Ten million documents](ten-million.md): starts, opens and idle work that do not grow, and lists, erasures, returns and imports that miss their aims.
 - [Cold documents](check-of-cold-documents.md): no lost change, but imports without titles, and a return that swamped its donors.
-- [The table of waits, again](waits-again.md): slow disks cost seconds, and a site far behind on a thin line is worse.
+- [The table of waits, again](waits-again.md): a slow disk beside a lost site costs seconds, and a site far behind on a thin line is worse.
 - [Continuous backups](check-of-continuous-backups.md): a second restore that mixed two histories, a new key that restored nothing, and a slow store that never caught up.
 - [The figures of 0.4](figures-of-0.4.md): the commits and single runs behind the page of figures, and how much time the host withheld.
 - [Proxies and `dev --secure`](check-of-proxies.md): IDs with dots refused at the node, and new filters that a node of 0.3 ignores.

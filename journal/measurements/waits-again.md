@@ -24,13 +24,39 @@ An independent rig runs a secure cluster on real packets, with links of 40, 80 a
 | L. One-way loss on one or two links | guarded 2 | 0.5; guarded 1.9 at worst | the same | 0.5; guarded 1.9 at worst |
 | M. 1 to 5% loss, on wide lines | none | 0.7 at worst | none | 0.5 at worst |
 
-Row K counts the reboot. It became worse [with the mends of the links](../decisions/links-on-quic.md#what-it-costs). Row F's difference is within what crowded cores do, and was not traced.
+Row K counts the reboot. It became worse [with the mends of the links](../decisions/links-on-quic.md#what-it-costs). Row F's difference is within what crowded cores do.
 Row J with one node was timed in parts of 20 and 25 s, so it cannot be told from 38.
+
+## Rows F, I and J at Peak
+
+The rows above are from before [these were traced](../decisions/slow-disks.md#traced-at-peak). Here the rig also carried Peak, from a machine with no delay to any site. Peak's contract lay on the faulty disk.
+Each cluster had five cores of a quiet machine, with six clusters at once. The two builds took turns, three times. In two runs of the earlier build and one of the later, the host kept the cores waiting for 23 to 69 s in all.
+A figure is the longest seconds in which some probed document took no edit of any one kind, anywhere. In brackets is the same for a single site that stays on. Both count the prober's pace.
+
+| failure | nodes a site | 5579637a | now |
+| --- | --- | --- | --- |
+| I. Syncs take 0.2 s | 1 | 1.3, 1.3, 1.3 (1.9, 2.1, 1.7) | 1.1, 1.5, 1.2 (1.5, 1.8, 1.7) |
+| | 2 | 1.0, 1.2, 1.4 (1.5, 2.0, 1.6) | 1.1, 1.4, 1.2 (1.7, 1.6, 1.7) |
+| I. They slow to 1 s | 1 | 2.3, 3.4, 1.4 (2.4, 3.7, 2.6) | 1.0, 0.8, 0.8 (1.2, 1.3, 1.2) |
+| | 2 | 0.9, 1.1, 0.9 (1.0, 1.4, 1.3) | 0.9, 1.0, 0.9 (1.4, 1.4, 1.2) |
+| J. 1 s a sync as c is lost | 1 | 12.4, 9.2, 13.9 (12.9, 18.1, 18.0), and some still waited after 20 s | **10.4, 13.1, 9.1** (12.1, 13.2, 9.4) |
+| | 2 | 5.4, 5.6, 5.3 (5.6, 5.9, 5.4) | 2.0, 2.0, **2.2** (2.2, 2.1, 2.3) |
+| J. A disk hangs as c is lost | 2 | 8.4, 7.8, 6.8 (8.6, 8.5, 7.0) | **2.6, 2.8, 2.6** (3.0, 3.5, 2.9) |
+| F. Two sites return | 2 | 2.3, 2.2, 2.1 (3.0, 3.0, 3.2) | 2.1, 2.5, 2.0 (2.8, 3.5, 2.6) |
+| F. All three return | 2 | 3.4, 2.9, 2.8 (3.7, 4.0, 3.8) | 2.5, 2.6, 2.8 (3.1, 3.3, 3.2) |
+
+Row I now meets the aim, and J misses it. In J with two nodes a site, Peak's own edits took 2.5 to 3.1 s at the 99.9th percentile, where they took 7.1 to 14.5. With one node they took 22 to 25 s, with their retries, where they took 27 to 29.
+
+The rig's checks of answers, texts and ledgers passed in all 36 runs. Peak's own checks failed in six runs of J, four of the earlier build and two of the later, and the reasons were not kept.
+Those checks compare the sites' ledgers, which the rig's probes may still be charging. That was the reason in one trial run.
+
+**Row F had not got worse.** With the probes alone, one cluster at a time, 0.3.1 and 5579637a took turns. After two sites returned they took 1.8, 1.9, 1.7 and 1.7, 1.8, 1.7 s. After all three they took 2.2, 2.0, 2.0 and 2.1, 1.9, 1.9 s.
+In a traced run on crowded cores, the links were up about 1 s after the start, and the view came 0.6 s later.
 
 ## Against the aims
 
 **No edit waits over 2 s while two sound sites are in touch.** That is met in L, in M and for a hung disk, though a single site's guarded edit took up to 2.2 s.
-It is missed where syncs slow from 0.2 to 1 s: guarded edits took 2.1 to 2.6 s in four runs of six. That was not traced. It is missed in J, where a neighbour needs about 5 s.
+It is now met in I too. It is missed in J, where a neighbour needs 2 to 3 s.
 
 **Every site is fresh within 3 s of a heal.** We timed the healed site's first edit in every document. After one-way loss that took 1.5 to 2.7 s.
 A site that was switched on again took 2.0 to 2.7 s, and once 4.2. Under 5% loss it took 2.6 to 4.9 s, which is a miss.
