@@ -48,7 +48,8 @@ A figure is the longest seconds in which some probed document took no edit of an
 Row I now meets the aim, and J misses it. In J with two nodes a site, Peak's own edits took 2.5 to 3.1 s at the 99.9th percentile, where they took 7.1 to 14.5. With one node they took 22 to 25 s, with their retries, where they took 27 to 29.
 
 The rig's checks of answers, texts and ledgers passed in all 36 runs. Peak's own checks failed in six runs of J, four of the earlier build and two of the later, and the reasons were not kept.
-Those checks compare the sites' ledgers, which the rig's probes may still be charging. That was the reason in one trial run.
+Those checks compare the sites' ledgers, which the rig's probes may still be charging. That was the reason in both runs that failed so on another machine: the sums differed by a few probes' charges, and agreed once those had stopped.
+There, on four crowded cores, J with two nodes a site took 2.3 and 2.8 s. With a hung disk it took 3.9 and 3.6 s, before the copies ceased to wait for their texts to load.
 
 **Row F had not got worse.** With the probes alone, one cluster at a time, 0.3.1 and 5579637a took turns. After two sites returned they took 1.8, 1.9, 1.7 and 1.7, 1.8, 1.7 s. After all three they took 2.2, 2.0, 2.0 and 2.1, 1.9, 1.9 s.
 In a traced run on crowded cores, the links were up about 1 s after the start, and the view came 0.6 s later.
