@@ -111,7 +111,7 @@ The code and the model cite these by number.
     `disk restore` marks a disk until it next installs a view. If all three sites are here, each on such a disk or a blank one, only the blank ones count as lost: the operator has given up all that came after the backup.
 11. **Quota.** Each view splits what is left of the shard's tokens, for every date, afresh among its members. A site spends only its own share.
 12. **Freshness.** The answer to a probe proves freshness only if the two incarnations are a quorum by having recovered: see [below](#freshness).
-13. **Timelines.** A replica enters a view only if that view's history has all that the replica knows to be committed: see [below](#overrides-and-timelines).
+13. **Timelines.** A replica enters a view only if that view's history has all that the replica knows to be committed, and has not leapt over its own view: see [below](#overrides-and-timelines).
 
 A view change that fails is simply abandoned. Its promises stand, so its participants cannot write until a later one succeeds.
 
@@ -129,7 +129,7 @@ The one exception is a site that has [retired](#retirement) another together wit
 
 ### When to propose, and with whom
 
-No committed entry depends on this section. The code is [`view/propose.go`](../../internal/core/view/propose.go).
+No committed entry depends on this section, but for one [wait](#overrides-and-timelines). The code is [`view/propose.go`](../../internal/core/view/propose.go).
 
 A replica's failure detector, [`health`](../../internal/core/health/health.go), grades each other site from its answers to probes. (A node has another, `liveness`, for its connections.)
 
@@ -161,7 +161,7 @@ A member of a view of three also wants one in order to drop another. A member is
 
 | the absent member is | it is dropped |
 | --- | --- |
-| heard, has worked in this view, and is missed at both other sites | at once, if its tokens or decisions are wanted, it is to be retired, or a wall or revocation waits |
+| heard, has worked in this view, which is 1.2 s old, and is missed at both other sites | at once, if its tokens or decisions are wanted, it is to be retired, or a wall or revocation waits |
 | heard, and active but behind or missed | after 10 s of absence; or of arrears, if it is unsteady and its process is that old |
 | unsteady, with 10 s of arrears, and has worked in this view | at once, if it is Down at both other sites |
 | heard, but not active | after 15 s, since it will probably propose a view of its own |
@@ -174,6 +174,7 @@ Whom to invite follows one rule:
 
 - **Invite the sites that are up.** A site is **welcome** if it is Up, here or at the third site, and is neither behind nor a dropped site that flaps. If just one site is welcome, and the two are a quorum, the third is left out. Otherwise every site that has caught up is invited too.
 - **Leave out a silent site for a while.** One that keeps the others waiting for the whole timeout, 0.9 s, is not welcome for the next 1.2 s, even if it seems to be Up.
+- **Wait for a disk that cannot be left out.** While a participant syncs its state, the timeout stands still, for up to 7.2 s, if the participants are exactly the sites that are heard.
 - **Back off at random** after a refusal, over a window that grows with each failure.
 
 The choices were [measured](one-view-change-rule.md). The same test decides when to stop waiting for a promise, and which proposals to refuse: those that leave out a member that is welcome and Up, and has not been missed in the last 0.9 s.
@@ -297,7 +298,10 @@ A replica finds the last timeline that its own history shares with a later view'
   that ballot, and one has kept running, they ignore the restarted replica. It stops when it sees them both active. If all three have restarted, they wait, and `status` says why.
   Such a replica proposes no view of two with a running site that has not promised its ballot, even if it does not hear the third.
 - The registrations on a restarted replica's disk from another timeline fence nobody.
-- A view can also be forgotten on one timeline, and keep the highest ballot by a fast clock. An active replica can tell, since that view lacks its voters. No view is then formed with both.
+- Two voters can also forget a view on one timeline. Every view needs the promises of both, so a history has none between two ballots that one of them promised in a row. That is a **leap**. It ends with its era, since an override needs no such promise.
+  Each promise has its maker's leaps since it last installed a view, and each view keeps 256 of its history's. A replica never enters a view that has leapt over its own ([why](../bugs/0.4/given-up-disks.md#5-no-site-that-knows-the-true-view-is-active)).
+- No view is proposed, but by an override, with a replica that may be from another history, until it has entered or promised the proposer's. That is one on another timeline, within a leap, or in another view since the proposer's view retired a site.
+- A blank disk's view is no reason to stop. Nor is one with no timeline or override that the replica's own history lacks, until both other sites are active in one view.
 
 ### Two bad disks
 
@@ -351,7 +355,7 @@ It takes another site's vote that covers the request, and waits until it has app
 It does the same, once, for all the requests from before its term or in a snapshot. So a decision takes one round trip from another site, and two from the decider's own.
 
 A **term** is the time for which one site decides. It begins with each view, or with the decider's entry that appoints another member. A site asks for that when the third site is much nearer to it than the decider,
-so the role comes to rest at the site between the other two. It never asks for a site that is unsteady or has 1.2 s of arrears, and asks to replace a decider that is or has. A view keeps its decider if that is a member, and otherwise takes the first member.
+so the role comes to rest at the site between the other two. It never asks for a site that is unsteady or has 1.2 s of arrears, and asks to replace a decider that is or has. A site is appointed only once it has voted for all of its own entries that the decider has applied. A view keeps its decider if that is a member, and otherwise takes the first member.
 But a site whose client has waited a second for a decision logs a **claim**, and then takes the role from a decider that stays in the next view.
 
 An import of a Word file is a decision too, as is the naming of a version: only the decider logs one. A site that has one to log asks to be appointed, and a decider that is absent is left out of the view, as for any request.
