@@ -49,7 +49,22 @@ Teams of eight, from 30,000 people, at the farthest site on standard links. Thre
 
 We guessed that protobuf would do. It made 50 allocations a record, and looking up eight members in a map missed the cache about as often: 2.8 s to open the list, against 0.77 s now.
 
-**The aim was under 50 MB more, and 3 s.** The heap meets it. Resident memory does not: the start reads 25 MB through the store's cache, and leaves garbage. With the least memory budget, whose cache is small, a node had 53 MB more after 21 s (one run). A blank node's peak is 280 MB more for a moment, or 150 MB with that budget. It misses the 3 s on a crowded machine now and then: 4.5 s in that run.
+**The aim was under 50 MB more, and 3 s.** That design's heap met it, and its resident memory did not. We had believed that the store's cache could not be read past. But its room can be reserved, as Pebble does for memtables, and it then keeps nothing. So a start now reads the settings that way, and returns its garbage once the list is complete. A fetched page is always taken 2,000 at a time.
+
+Three alternate runs of each build on three shared cores, in resident MB:
+
+| | before | now |
+| --- | --- | --- |
+| one matter, 2 s after it is ready | 72, 73, 77 | 82, 96, 93 |
+| 100,000, likewise | 148, 151, 156 | 112, 115, 116 |
+| one matter, after 20 s | 73, 69, 73 | 82, 87, 83 |
+| 100,000, likewise | 136, 136, 141 | 115, 116, 116 |
+| ready, s | 1.68, 1.72, 1.94 | 1.78, 1.92, 1.85 |
+| 100,000 fetched onto a blank disk, after 2 s | 207, 303, 255 | 166, 174, 146 |
+| its peak | 397, 357, 349 | 404, 373, 377 |
+| ready, s | 3.66, 3.52, 3.38 | 3.12, 2.96, 3.25 |
+
+So a start needs 19 to 33 MB more, and at most 47 against the earlier build's smaller base. We did not find why the base differs; the builds differ in other changes too. Returning the garbage alone gave 157 to 166, so nearly all the gain is the cache's. **A blank node still misses both aims** on those cores, by up to 34 MB and 0.25 s. It has just written 25 MB through the store's memtables.
 
 A replaced change stays on the disk, and is read at every start: some 8 µs, and 40 bytes kept. So at about three changes of every matter the start would pass 3 s. We have not measured that. The way past is to forget the values of replaced changes, and keep their tags.
 

@@ -39,7 +39,7 @@ Of 10,742 acknowledgements of edits, none lacked its row, and none was of a paus
 | The same: CPU within 5% | **Not shown:** 0.6 to 8.4%, and 5.0% at the median. |
 | A restricted matter reaches no outsider | Shown, by `TestARestrictedMatterReachesNoOutsiderByAnyRoute`. |
 | 100,000 matters start within 3 s | Shown on four crowded cores: 1.8 to 2.0 s, and 2.2 to 2.7 s on a blank disk. Not with several changes of each. |
-| The same take under 50 MB | **Missed:** 28 MB of heap, but about 80 MB resident after 2 s. The rest is the store's cache, which has no way to read past it, and the start's garbage. To collect that at once would not reach 50. |
+| The same take under 50 MB | [Shown since](../decisions/matters.md#100000-matters), except on a blank disk. It was missed: 28 MB of heap, but about 80 MB resident after 2 s. The rest was the store's cache, and the start's garbage. |
 | A month's bill equals the provider's | Shown, by `TestAMonthsBillEqualsTheProvidersOwn` and above. |
 | The screens are tested in a browser | Shown in Chromium: pausing, the bill, By author and matters. |
 
