@@ -95,9 +95,18 @@ Twelve rules were taken out in turn. The model catches eleven within 300 walks. 
 | p99 in a day's first 2 s | | 6.4, 9.2, 6.2, 7.8 |
 | p99 in the 3 s in which all 400 caps are set | | 614, 521, 581, 601 |
 
-The aims were under 1 ms and 5%. The p99 moves by -0.7 to 0.65 ms. CPU rises by 0.6 to 8.4%, 5.0% at the median, so that aim is not shown. The capped part always comes second, on an older text, and no run has told those two causes apart. In a profile on crowded cores the caps' own functions take 1.2%, without their messages. The third run's figure for the first seconds is of two sites only.
+The aims were under 1 ms and 5%. The p99 moves by -0.7 to 0.65 ms. CPU rises by 0.6 to 8.4%, 5.0% at the median, so that aim was not shown at first. The capped part always came second, on an older text, and no run told those two causes apart. In a profile on crowded cores the caps' own functions take 1.2%, without their messages. The third run's figure for the first seconds is of two sites only.
 
-One saving is untried. An account asks ahead until it has half of a block, and the block doubles with each ask, so a busy account soon holds half of the cap. To ask only when half of the last grant is gone would send fewer notes, but make edits wait sooner when little is left.
+An account then asked ahead until it had half of a block, and the block doubles with each ask, so a busy one asked far too often. It now asks when half of the last grant is gone: 7 times in 100 edits in the model, against 28, and no edit waits. The capped part now lies between two under no cap. Three runs on the quiet machine:
+
+| | under no cap | capped | under no cap again |
+| --- | --- | --- | --- |
+| p99 | 6.69, 6.87, 6.93 | 7.15, 6.29, 7.20 | 6.35, 6.22, 6.25 |
+| the three nodes' cores | 3.02, 3.00, 3.07 | 3.10, 3.07, 3.07 | 3.10, 3.03, 3.04 |
+| p99 in a day's first 2 s | | 6.3, 6.4, 10.0 | |
+| p99 while all 400 caps are set | | 627, 574, 489 | |
+
+**Both aims are met.** Against either neighbour, CPU rises by 0 to 2.6%, and the p99 moves by -0.58 to 0.95 ms, which is near its bound. The earlier build was not run beside these, so the fewer asks are not shown to be the whole cause.
 
 A paid edit under no cap has no more waits or messages. It adds to one or two rows of the day's draws at each replica, and 8 bytes to its entry if its document is in a matter.
 

@@ -36,7 +36,7 @@ Of 10,742 acknowledgements of edits, none lacked its row, and none was of a paus
 | No cap is passed, and 99% can be spent from any site | Shown. In 600 seeds of the simulator, 528 edits spent all the rest of a cap, 203 of them with a site lost. One seed, 492, fails on `set-aside-1`. |
 | A planted overspend is caught | Shown. The simulator caught three of four within five seeds, and real processes two of two. The fourth has a test of its own. |
 | Peak under 400 caps: p99 within 1 ms | [Shown](../decisions/caps.md#cost): -0.7 to 0.65 ms, and 6.2 to 9.2 ms above the floor just after midnight. While all 400 are being set it is 0.6 s. |
-| The same: CPU within 5% | **Not shown:** 0.6 to 8.4%, and 5.0% at the median. |
+| The same: CPU within 5% | [Shown since](../decisions/caps.md#cost): 0 to 2.6%. It was 0.6 to 8.4%. |
 | A restricted matter reaches no outsider | Shown, by `TestARestrictedMatterReachesNoOutsiderByAnyRoute`. |
 | 100,000 matters start within 3 s | Shown on four crowded cores: 1.8 to 2.0 s, and 2.2 to 2.7 s on a blank disk. Not with several changes of each. |
 | The same take under 50 MB | [Shown since](../decisions/matters.md#100000-matters), except on a blank disk. It was missed: 28 MB of heap, but about 80 MB resident after 2 s. The rest was the store's cache, and the start's garbage. |
