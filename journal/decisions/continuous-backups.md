@@ -87,7 +87,16 @@ The question is asked whatever `--at` is, since later erasures are replayed. If 
 The choice goes onto the restored disks, and from there into their runs. To write it to the store would let a drill's restore decide for everybody. For the same reason a branch's choice counts only while that branch has no rival.
 A site that ran through a restore, and then heard of it, says so in its next run, and is no rival. A branch that began while two sites of another went on expires nothing, and its alert fires.
 
-The test of a second restore demanded that the original be taken unasked. It now demands a refusal, and then the original.
+The test of a second restore still demands that the original be taken unasked, and one segment later a refusal.
+
+At first any shipment made a branch a rival. So a site that was cut off, and still reached the store, had every restore and every daily `verify` refuse for as long as its runs were kept.
+To ask for two sites would miss a real cluster of which only one can ship. So a run's end says where its node last heard another site, and it is a rival only up to there: alone, it commits nothing.
+
+### What cannot be known
+
+- Disks that are restored after the cluster has stopped working, and then ship, are exactly what a real restore makes. Only the operator's purpose differs.
+- Directories that are copied by hand, and run while the originals do not, are exactly what putting old directories back makes. Their erasures must then count.
+- A clock that is wrong throughout a run leaves the same pieces as a right one at another time.
 
 ## Clocks that were ahead (`backup-clock-1`)
 
@@ -126,7 +135,7 @@ So p99 moves by 0.6 ms, and by 1.0 from the best run to the worst. The store too
 - After a crash a node ships all its shards again. While two sites do so, recent edits are in the backup at one site only.
 - One document needs all the commits of its node since the base, though only its own shard's rows.
 - Pieces are not signed, so whoever has the public key and can write to the store can forge a run.
-- A copy that is restored after its original's last shipment cannot be told from a real restore. One whose directories were copied by hand is found only if it ships at the same time, at two sites.
+- A copy by hand that ships beside its original at only one site is taken for a replaced process (`backup-twin-1`). That could be known, since a replaced process hears no other site, but runs would have to record every gap in what they hear.
 - After a clock is set back, nobody knows which of its dates was right, so `--at` within that step can give a later state at that site. A clean stop passes for a leap, so the time that a restore says it has reached can be far too modest.
 - A run that is dated ahead is believed until some node of its site begins another. Three clocks that are ahead can expire backups early by an eighth of the time for which they are wrong.
 - An erasure that an override undid is still applied by a later restore, even if the document has since been put on hold.
