@@ -48,7 +48,33 @@ Beyond 4,096 rows a day, format 12 did not tell a shard's further agents apart. 
 
 A shard of an earlier moment has a hold again, whose room another shard has since spent. The pool freezes until the sum fits, and turns what a debt cannot pay into an overrun. A cap cannot simply do likewise. It may be overdrawn because it was lowered, and its holds must then stand; and a restart of all sites begins a timeline just as a restore does. We first meant to refuse whenever a cap was overdrawn on a new timeline, which would have taken a paused agent's holds at a restart.
 
-So a hold or a debt under a cap notes that cap's limit, in a few bytes of its extension. On the day of a new timeline it becomes a charge only if all draws fit under that limit or the present one. A granted allowance proves that without a message. For a debt of an earlier day the granter counts that day again. Two shards may each shrink a debt for one excess, as in the pool.
+So a hold or a debt under a cap notes that cap's version and its shard's timeline, in its extension. On another timeline, and under the same version, it becomes a charge only if all draws fit, leaving out providers' overruns. A granted allowance proves that without a message. For a debt of an earlier day the granter counts that day again. Two shards may each shrink a debt for one excess, as in the pool.
+
+Our first version noted the limit, and passed the model and the simulator's default seeds. An independent check had it refuse a sound hold, by raising the cap and then pausing it. And 10 of some 260 further seeds failed. It shrank sound debts after a restart of all sites, and for a debt from before the clocks went back it began rounds for ever.
+
+## A shard that cannot write
+
+Any view change calls for a new round, and a round needs every shard. So one that waited stopped all capped spending (`caps-3`). Now a granter carries its last complete round's bounds for the shards that have not reported, and goes on granting. That is sound if no other granter has granted meanwhile, and any other must first have counted this one's own account. It recalls and refuses nothing until the round is complete, and serves no cap that has changed.
+
+The model found two flaws in our first version, which had looked right on paper:
+
+- It granted to an account whose figures were still on their way. They then included the grant, which was given twice (walk 179).
+- It added a shard's first figures to what it carried, "to be safe". One site's figure can be below zero, if it freed another's hold (walk 753).
+
+Walk 1,674 then refused the last token of a cap. One recall had served two wants, and given the token to a request that was gone. A want that is outbid so now waits for another recall. Since then 6,000 walks pass, in half of which a shard stalls.
+
+A granter that has restarted has no bounds, and cannot have any: the waiting shard's logs may hold draws under allowances that were only in memory. To close that, grants would have to be logged, which is the third design above.
+
+## Every agent is counted
+
+A shard has a row for each agent that has paid in it today, with no bound (`many-agents`). We found no small mend that keeps a cap exact:
+
+| design | why not |
+| --- | --- |
+| Beyond some number, count the rest as one, as budgets do | A cap that is set at noon would refuse agents that have spent nothing. |
+| Count the rest in buckets, by hash | Safe, but `used` is wrong by the other agents in 64 shards' buckets. |
+| Refuse further agents | It refuses ordinary work. |
+| Shelve the uncapped rows at each checkpoint, as closed days are | Exact, and the way to go, but not built. Under `agent:*` every agent is capped, so the figures, the allowances and the granter's funds need paging too. |
 
 ## Checks
 
@@ -79,4 +105,4 @@ A paid edit under no cap has no more waits or messages. It adds to one or two ro
 
 - One granter serves all caps, at the first site. An agent's first use of a shard at the farthest site waits 240 ms more. An agent that roams over all shards pays that up to 64 times, on its first day.
 - The first request under a cap that has just changed waits for a round: about 0.5 s. While caps change at several sites at once, without a pause, no round completes, since no two nodes have had the same digest. A recount could name the changed versions instead.
-- A hold that was granted before its cap was set or lowered stands, as the contract says, even if a restore has brought it back.
+- A hold that was granted before its cap was set or changed stands, as the contract says, even if a restore has brought it back.
