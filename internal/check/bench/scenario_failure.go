@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/lab"
@@ -68,6 +69,9 @@ func nodeFailure() *Scenario {
 		if err := r.open(ctx, r.firmCast(*scale)); err != nil {
 			return err
 		}
+		if err := r.age(ctx, r.Age); err != nil {
+			return err
+		}
 		victim, hosted := r.findVictim(ctx)
 		if err := r.warmUp(ctx, p); err != nil {
 			return err
@@ -98,13 +102,29 @@ func nodeFailure() *Scenario {
 		others := without.only("the documents of other nodes, meanwhile", spared)
 		earlier := before.only("the documents of other nodes, before", spared)
 		r.show(without, others, earlier, before, back)
-		r.figure("longest_wait_ms", r.measure(without).worst(func(s SiteFigures) Number { return s.Ack.Max + s.FloorMS }))
-		r.figure("latest_seen_ms", r.measure(without).worst(func(s SiteFigures) Number { return s.Visible.Max }))
+		r.showEachSecond(without.from, back.to)
+		r.figure("longest_wait_ms", r.measure(without).worst(longestWait))
+		r.figure("latest_seen_ms", r.measure(without).worst(latestSeen))
+		r.figure("longest_wait_back_ms", r.measure(back).worst(longestWait))
+		r.figure("latest_seen_back_ms", r.measure(back).worst(latestSeen))
 		r.figure("others_p99_ms", r.measure(others).ackP99())
 		r.figure("before_p99_ms", r.measure(earlier).ackP99())
 		return nil
 	}
 	return s
+}
+
+func longestWait(s SiteFigures) Number { return s.Ack.Max + s.FloorMS }
+func latestSeen(s SiteFigures) Number  { return s.Visible.Max }
+
+// showEachSecond tells a failure's waits from those of the takeover, the copying and the return.
+func (r *run) showEachSecond(from, to time.Duration) {
+	var waits, sightings []int
+	for ; from < to; from += time.Second {
+		second := r.measure(window{from: from, to: from + time.Second})
+		waits, sightings = append(waits, int(second.worst(longestWait))), append(sightings, int(second.worst(latestSeen)))
+	}
+	fmt.Fprintf(r.Progress, "longest wait in each second, ms: %v\nlatest watcher in each second, ms: %v\n", waits, sightings)
 }
 
 // findVictim returns the node that hosts the hottest document at the first site, and which documents it hosts.
