@@ -119,6 +119,9 @@ func latestSeen(s SiteFigures) Number  { return s.Visible.Max }
 
 // showEachSecond tells a failure's waits from those of the takeover, the copying and the return.
 func (r *run) showEachSecond(from, to time.Duration) {
+	if r.Progress == nil {
+		return
+	}
 	var waits, sightings []int
 	for ; from < to; from += time.Second {
 		second := r.measure(window{from: from, to: from + time.Second})
