@@ -123,7 +123,7 @@ func (r *run) showEachSecond(from, to time.Duration) {
 		return
 	}
 	var waits, sightings []int
-	for ; from < to; from += time.Second {
+	for ; from+time.Second <= to; from += time.Second {
 		second := r.measure(window{from: from, to: from + time.Second})
 		waits, sightings = append(waits, int(second.worst(longestWait))), append(sightings, int(second.worst(latestSeen)))
 	}

@@ -89,7 +89,7 @@ func (s *Set) TakeGaps() (found, wanted []string) {
 // Hurry has a text that a snapshot has changed copied and loaded, as one that a client waits for.
 // It leaves any other alone, since a snapshot may be about to replace it.
 func (s *Set) Hurry(name string) {
-	if !s.Knows(name) || !s.gaps.has(name) {
+	if !s.HasGap(name) {
 		return
 	}
 	if d := s.Get(name); d != nil && !d.IsResident() {
@@ -97,6 +97,9 @@ func (s *Set) Hurry(name string) {
 		s.activate(d)
 	}
 }
+
+// HasGap reports whether a snapshot has left a document without its text, or some of its history.
+func (s *Set) HasGap(name string) bool { return s.Knows(name) && s.gaps.has(name) }
 
 // AwaitsCopy reports whether a document has no text here, not even an earlier one, until another site's has been copied.
 func (s *Set) AwaitsCopy(d *Document) bool {

@@ -50,13 +50,13 @@ func (r *Replica) preload() {
 	if r.view.Learner() && r.preloadAt.IsZero() && r.fetcher.CaughtUp() && r.state.Docs.HasAllTexts() {
 		r.preloadAt = r.now()
 	}
-	r.state.Docs.MergeAll(r.view.Learner() && !r.preloadAt.IsZero())
+	r.state.Docs.WarmEdited(r.view.Learner() && !r.preloadAt.IsZero())
 }
 
 // preloading reports whether a handoff should wait for those texts. It waits a moment for edits to show which they are,
 // and gives up on texts that do not fit in memory, or whose merging never rests.
 func (r *Replica) preloading() bool {
-	lagging := false
+	lagging := r.state.Docs.IsWarming()
 	r.state.Docs.Lagging(func(*document.Document) { lagging = true })
 	waited := r.since(r.preloadAt)
 	return waited < r.config.Tuning.FetchAfter || lagging && waited < r.config.Tuning.BulkRetry

@@ -69,6 +69,7 @@ type Condition struct {
 	Listing          bool         // it lacks some documents' records, so it cannot answer a List
 	LacksTexts       bool         // some are still to be copied
 	Preloading       bool         // it is a learner, and is still loading the texts that are being edited
+	SettlingIn       bool         // it has come from another node, and a request might wait here for longer than at another site
 	Erasures         bool         // some document of the shard has been erased
 	Retiring         bool         // it was told to retire a site, and that is not yet on disk at both survivors
 	StaysInheritable bool         // it has not pledged, and has been told to put that off
@@ -109,7 +110,7 @@ func (r *Replica) Condition() Condition {
 		View: r.view.Current().Number, Applied: r.state.Applied(), Docs: r.textsInMemory(), Counters: r.counters,
 	}
 	c.Erasures, c.Preloading = r.state.Docs.HasErasures(), r.view.Learner() && r.preloading()
-	c.StaysInheritable = r.view.StaysInheritable()
+	c.StaysInheritable, c.SettlingIn = r.view.StaysInheritable(), r.service.IsSettlingIn()
 	c.Listing, c.LacksBytes = r.state.Docs.Listing(), r.lacksBytes()
 	c.Counters.Counters, c.LacksTexts = r.checkpoints.Counters, !r.state.Docs.HasAllTexts()
 	c.PulledChunkBytes, c.GivenUp = r.transfer.Puller.Pulled, r.state.Docs.GivenUp()

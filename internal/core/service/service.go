@@ -75,6 +75,7 @@ type Config struct {
 	Site      mesh.Site
 	Shard     mesh.Shard
 	Secure    bool // authors are known by their credentials
+	HasMoved  bool // the replica has come from another node of its site
 	Log       Log
 	Format    *wire.Switch
 	Board     *pool.Board
@@ -132,6 +133,7 @@ type Service struct {
 	changed     bool    // something has changed that a waiting call may have waited for
 	woken       bool    // something has come that one did wait for
 	serving     bool
+	servingAt   mesh.Instant
 	couldWrite  bool
 	unpaid      []pool.Request // of the waiting calls
 	steerSoon   bool
@@ -305,6 +307,7 @@ func (s *Service) noteServing() {
 	serving := s.config.Log.Serving()
 	if serving && !s.serving {
 		s.state.Docs.ShowAll()
+		s.servingAt = s.now()
 	}
 	s.serving = serving
 }
@@ -363,9 +366,9 @@ func (c *call) leaseHolds() (holds, mayBeRenewed bool) {
 func (s *Service) refuseForNow(c *call) {
 	switch request := c.request.(type) {
 	case *Read:
-		s.state.Docs.Hurry(request.Doc)
+		s.hurry(request.Doc)
 	case *Edit:
-		s.state.Docs.Hurry(request.Doc)
+		s.hurry(request.Doc)
 	case *Barrier:
 		if request.hurry(s); request.Promptly {
 			s.refuse(c, ErrUnready)

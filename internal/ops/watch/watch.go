@@ -76,6 +76,7 @@ type source struct {
 	node *node.Runtime
 	doc  string
 
+	asking       *asking
 	subscription *loop.Subscription
 	at           feed.Position // where the subscription was last read
 	asOf         time.Time     // of that
@@ -89,9 +90,63 @@ func (s *source) Pull(ctx context.Context, from feed.Position) (feed.Update, err
 	if s.drawsFrom(from) {
 		return s.draw(ctx)
 	}
-	s.Close()
-	u, err := methodPull.HereBy(s.subscribe).Read(ctx, s.node, s.doc, pull{s.doc, from})
-	return feed.Update(u), err
+	if s.asking == nil || s.asking.from != from {
+		s.Close()
+		s.asking = s.ask(ctx, from)
+	}
+	select {
+	case <-s.asking.answered:
+	case <-ctx.Done():
+		return feed.Update{}, ctx.Err()
+	}
+	a := s.asking
+	s.asking = nil
+	if a.cancel(); a.subscription != nil {
+		s.subscription, s.at, s.asOf, s.beat = a.subscription, a.update.Head, a.update.AsOf, time.NewTimer(feed.BeatEvery)
+		s.setBeat()
+	}
+	return feed.Update(a.update), a.err
+}
+
+// asking is a pull that is under way. It outlasts the feed's beat, since an answer that was thrown away would have to cross the line again,
+// and one that takes longer than a beat would never arrive.
+type asking struct {
+	from     feed.Position
+	cancel   context.CancelFunc
+	answered chan struct{} // closed once the rest is set
+
+	update       update
+	subscription *loop.Subscription // if the replica here has answered
+	err          error
+}
+
+func (s *source) ask(ctx context.Context, from feed.Position) *asking {
+	a := &asking{from: from, answered: make(chan struct{})}
+	ctx, a.cancel = context.WithTimeout(context.WithoutCancel(ctx), node.ReadWithin)
+	subscribe := func(ctx context.Context, p pull) (update, error) {
+		h, err := s.node.Host(mesh.ShardOf(p.Doc))
+		if err != nil {
+			return update{}, err
+		}
+		var start loop.Drawn
+		if a.subscription, start, err = h.Subscribe(ctx, p.Doc); err != nil {
+			return update{}, err
+		}
+		return update{Gap: start.Head != p.From, Head: start.Head, AsOf: s.node.TimeOf(start.FreshAt), Beat: true}, nil
+	}
+	go func() {
+		defer close(a.answered)
+		defer problem.Survive(&a.err)
+		a.update, a.err = methodPull.HereBy(subscribe).Read(ctx, s.node, s.doc, pull{s.doc, from})
+	}()
+	return a
+}
+
+func (a *asking) abandon() {
+	a.cancel()
+	if <-a.answered; a.subscription != nil {
+		a.subscription.Close()
+	}
 }
 
 // drawsFrom reports whether the subscription leads on from a position, and is the way to go on.
@@ -135,21 +190,6 @@ func (s *source) take() (u feed.Update, ok bool) {
 	return u, true
 }
 
-func (s *source) subscribe(ctx context.Context, p pull) (update, error) {
-	h, err := s.node.Host(mesh.ShardOf(s.doc))
-	if err != nil {
-		return update{}, err
-	}
-	subscription, start, err := h.Subscribe(ctx, s.doc)
-	if err != nil {
-		return update{}, err
-	}
-	s.subscription, s.at, s.beat = subscription, start.Head, time.NewTimer(feed.BeatEvery)
-	s.asOf = s.node.TimeOf(start.FreshAt)
-	s.setBeat()
-	return update{Gap: start.Head != p.From, Head: start.Head, AsOf: s.asOf, Beat: true}, nil
-}
-
 // Feeds beat only at multiples of beatGrid since gridOrigin. Many then share the waking of one thread, which is most of an idle feed's cost.
 const beatGrid = 10 * time.Millisecond
 
@@ -184,7 +224,10 @@ func (s *source) Close() {
 	if s.subscription != nil {
 		s.subscription.Close()
 	}
-	s.subscription, s.spare = nil, nil
+	if s.asking != nil {
+		go s.asking.abandon()
+	}
+	s.subscription, s.asking, s.spare = nil, nil, nil
 }
 
 func (s *source) Newest(ctx context.Context, after string) (feed.Position, error) {
