@@ -50,9 +50,19 @@ func (p *process) mayHaveErasedAhead() bool {
 	return len(p.w.matters) > 0 && slices.ContainsFunc(p.hosted, func(h *hosted) bool { return h.status.State.HeardErased })
 }
 
+// missedATimeline is true of an old disk that cannot tell what became of its last entries, as in the scenario timeline-begun-without-a-disk.
+// The oracle has already checked that the views which went on without it have all that was committed.
+func (p *process) missedATimeline() bool {
+	return p.site.bad && slices.ContainsFunc(p.hosted, func(h *hosted) bool {
+		isRestarted := h.status.State.Installed.IsZero() && !h.status.State.DiskInstalled.IsZero()
+		isLeft := h.status.State.DiskInstalled.Less(p.w.newest[h.shard]) && h.status.State.Timeline != p.w.timeline[h.shard]
+		return isRestarted && isLeft && h.status.Held != h.status.Committed
+	})
+}
+
 // restartIfFenced is the operator of the random runs, in which nothing else may stop a replica, unless it asks to be refilled.
 func (w *World) restartIfFenced(p *process, err error) {
-	if errors.Is(err, replica.ErrErasedAhead) && p.mayHaveErasedAhead() {
+	if errors.Is(err, replica.ErrErasedAhead) && p.mayHaveErasedAhead() || errors.Is(err, replica.ErrAbandoned) && p.missedATimeline() {
 		if p.site.process == p {
 			w.after(time.Second, func() { w.refill(p.site) })
 		}
