@@ -15,13 +15,14 @@ import (
 )
 
 // Backfill asks for the next piece of the records that a snapshot skipped. Only the ledger waits for the last.
-func (a *Archive) Backfill() {
-	if !a.Backfilled() && !a.busy && !a.awaits(a.backfill, a.config.BulkRetry) {
+func (a *Archive) Backfill() (hasAsked bool) {
+	if hasAsked = !a.Backfilled() && !a.busy && !a.awaits(a.backfill, a.config.BulkRetry); hasAsked {
 		if a.mayBeAnswering() {
 			a.backfill = pending{} // That site has not failed. If it is asked again it sends no second copy, but the other would.
 		}
 		a.backfill = a.ask(a.backfill, &pb.ArchiveRequest{After: pb.Numbers(a.archived), Until: pb.Numbers(a.recent.evicted)})
 	}
+	return hasAsked
 }
 
 func (a *Archive) mayBeAnswering() bool {

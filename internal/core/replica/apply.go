@@ -87,8 +87,10 @@ func (r *Replica) housekeep() {
 	}
 	r.state.Archive.Advance(r.state.Stable(), r.archivedElsewhere())
 	// The ledger is in no hurry, and should not take bandwidth from the texts, of this shard or of any other.
-	if r.fetcher.CaughtUp() && r.state.Docs.HasAllTexts() && !r.config.Shared.transfers.Urgent() {
-		r.state.Archive.Backfill()
+	if r.fetcher.CaughtUp() && r.state.Docs.HasAllTexts() && !r.config.Shared.transfers.Urgent() && r.yield().Allows(r.clock.Now) {
+		if r.state.Archive.Backfill() {
+			r.yield().AskedForRows(min(r.state.Archive.Missing(), r.config.Tuning.FetchBytes/ledgerRowBytes), r.clock.Now)
+		}
 	}
 	r.giveUpRecords()
 	r.state.Archive.Expire(r.retention())

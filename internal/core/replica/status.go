@@ -123,8 +123,9 @@ func (r *Replica) Condition() Condition {
 	return c
 }
 
+const recordBytes, ledgerRowBytes = 200, 20 // as is usual
+
 func (r *Replica) lacksBytes() int {
-	const recordBytes, ledgerRowBytes = 200, 20 // as is usual
 	unlisted := r.state.Docs.Unlisted(int(r.state.PlacesTaken()))
 	return r.transfer.Lacking(unlisted) + unlisted*recordBytes + r.state.Archive.Missing()*ledgerRowBytes
 }

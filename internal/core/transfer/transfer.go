@@ -50,6 +50,7 @@ type Config struct {
 	Start    job.Starter
 	Now      func() mesh.Instant
 	Window   *Window
+	Yield    *Yield
 	// Pulls and Pushes count the chunks that have been asked for, or pushed, and are not yet written. They and Disk may be nil.
 	Pulls, Pushes *capacity.Share
 	Disk          *capacity.Disk
