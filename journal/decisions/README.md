@@ -124,6 +124,7 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 - [The seal](seal.md): memory that outlives the process proves that a disk is current, so a crash needs only one other site.
 - [Recovery without an operator](recovery-without-an-operator.md): retire a dead node at once and a silent site after 15 s; the waits that the model shows to be needed.
 - [Through another site](through-another-site.md): pass requests on while a shard has no host, and change back behind a barrier in time.
+- [Warming in turns](warming-in-turns.md): a shard that has moved loads a few texts at a time, and its history yields to edits.
 - [Half alive](half-alive.md): grade a site or a node by its work, so that a crash loop, a narrow link or a limp is no worse than death.
 - [Placement](node-placement.md): claims in a gossiped table, with the other sites as witnesses.
 - [Recovery](node-recovery.md): why node groups were late after a fault, and the crowd of clients at a starting node.
