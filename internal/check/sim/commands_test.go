@@ -41,6 +41,10 @@ var commands = map[string]func(*scenario, command){
 	"erase":      each((*scenario).eraseDoc),
 	"on-hold":    each((*scenario).showLegalHold),
 
+	"follow":        each(func(s *scenario, name string) { s.addFollower(s.named(name)) }),
+	"erase-another": each((*scenario).eraseAnother),
+	"catch-up":      each((*scenario).catchUpFollowers),
+
 	"reserve":   (*scenario).reserve,
 	"unreserve": (*scenario).unreserve,
 	"owe":       (*scenario).owe,
@@ -281,6 +285,19 @@ func (s *scenario) eraseDoc(name string) {
 	})
 }
 
+// eraseAnother spares the scenario's own document, which the oracle goes on reading.
+func (s *scenario) eraseAnother(name string) {
+	p, d := s.named(name), &followedDoc{name: s.nameInShard("another")}
+	s.askToFollow(p, &replica.Create{Doc: d.name}, func(replica.Answer) { s.eraseFollowed(p, d) })
+}
+
+func (s *scenario) catchUpFollowers(name string) {
+	for _, f := range s.followers {
+		s.awaitCatchUp(f, s.named(name))
+		s.say("a follower at %s has had %d of the events that it is owed", name, s.Followed.Checked)
+	}
+}
+
 func (s *scenario) showLegalHold(name string) {
 	a := s.call(s.named(name), scenarioDoc, &pendingRequest{request: &replica.Get{Doc: scenarioDoc, Kind: setting.LegalHold, Fresh: true}})
 	s.say("%s on legal hold: %v", name, a.Value.On())
@@ -373,7 +390,7 @@ func (s *scenario) giveUp(c command) {
 		s.edits[letter].acked, s.edits[letter].base.givenUp = 0, true
 		return
 	}
-	for _, letter := range c.words[1] {
+	for _, letter := range strings.Join(c.words[1:], "") {
 		e := s.byRune[letter]
 		e.acked, e.shown = 0, false
 		d.acks = slices.DeleteFunc(d.acks, func(a ack) bool { return a.edit == e })
