@@ -59,7 +59,7 @@ The host starved the first run of 5579637ab. No edit was refused in any run, and
 | the slowest edit in the hand-back | 593; 904; 1,780 | 687 | 646; 554; 572 |
 | from the kill to a full copy, s | 8; 7; 11 | 8 | 12; 13; 12 |
 
-**All but the yielding**, with little history. Aged by 300,000 edits, a kill's slowest edit took 882 ms in the takeover for 2,365, in one run each.
+**All but the yielding**, with little history. Aged by 300,000 edits, a kill's slowest edit took 882 ms in the takeover for 2,365, in one run each. In the first second, before any takeover, it took 1,314 for 840.
 With four nodes a site of two cores each, 9,000 edits/s and no ageing, a freeze's took 472, 442 and 593 for 913, 635 and 497.
 So warming helps where the texts are the work, and is not enough where there is much history. The yielding and the pull were not timed by themselves.
 
@@ -73,5 +73,5 @@ So warming helps where the texts are the work, and is not enough where there is 
 
 ## What the simulator found
 
-The new order of loads moved its seeds onto an old disk that had missed a timeline, and stopped, as the scenario `timeline-begun-without-a-disk` says that it must.
+The new order of loads moved its seeds onto an old disk that had missed a timeline, and stopped, as the scenario `timeline-begun-without-a-disk` says that it must. That is the known issue `set-aside-1`.
 The random runs did not allow for that. They now refill such a disk, but only one that the run itself has spoilt, and that holds entries which it does not know to be committed.
