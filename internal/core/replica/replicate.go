@@ -99,10 +99,16 @@ func (r *Replica) replicate() {
 		if r.givesBounds() {
 			u.Bound = r.bounds.Bound(r.clock.Now, s)
 		}
-		r.send(Address{Site: s}, r.encodeUpdate(s, &update{u}))
-		if sent := &r.out.Messages[len(r.out.Messages)-1]; sent.Bulk {
-			sent.Answers = u.Subject() // The receiver will fetch these entries if they take long.
+		for piece := range r.sender.Pieces(u) {
+			r.push(s, &update{piece})
 		}
+	}
+}
+
+func (r *Replica) push(to mesh.Site, u *update) {
+	r.send(Address{Site: to}, r.encodeUpdate(to, u))
+	if sent := &r.out.Messages[len(r.out.Messages)-1]; sent.Bulk {
+		sent.Answers = u.Subject() // The receiver will fetch these entries if they take long.
 	}
 }
 
