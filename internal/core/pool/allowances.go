@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -37,12 +38,13 @@ func (a *Account) highestRound() (highest round) {
 
 // membership is this process's place in a round. No other process can have it, since a site joins each round once.
 type membership struct {
-	round   round // 0 if it is in none.
-	granter Address
-	from    Day
-	sites   mesh.SiteSet // Whose draws it answers for.
-	losses  uint64       // The board's count.
-	onLine  uint32       // The shard's timeline.
+	round    round // 0 if it is in none.
+	granter  Address
+	ownSince round // In the granter: the first of the rounds that it began itself, and has been in without a break.
+	from     Day
+	sites    mesh.SiteSet // Whose draws it answers for.
+	losses   uint64       // The board's count.
+	onLine   uint32       // The shard's timeline.
 
 	owesFigures bool
 	prunedOn    Day
@@ -66,12 +68,14 @@ type allowance struct {
 	granted bool
 
 	block       int64
+	lowAt       int64 // It asks ahead when less than this is left.
 	askedAt     mesh.Moment
 	askedToWait bool // Requests waited when it asked.
 	askedAhead  bool // It has asked for the next day too.
 
 	recalledSince mesh.Instant // After this, all idle room was recalled,
 	most          int64        // and the allowance could reach no further than this.
+	overruns      int64        // Of all accounts, in what the granter had counted.
 }
 
 // isMember reports whether the allowances still hold.
@@ -182,7 +186,7 @@ func (a *Account) Capped(board *Board, op Op) bool {
 
 // askAheadIfLow also has the next day's first room asked for, so that nobody waits at midnight.
 func (m *membership) askAheadIfLow(on capDay, al *allowance, left int64) {
-	if left < al.block/2 {
+	if left < al.lowAt {
 		m.low[on] = true
 	}
 	if !al.askedAhead {
@@ -211,9 +215,7 @@ func (a *Account) weighCaps(t *cycle, req Request, op Op) {
 	if verdict, _ := a.capVerdict(t.Board, req, op); verdict == OverCap || t.Board.Caps.none() {
 		return
 	}
-	if req.Kind != Settle {
-		a.fitUnderCaps(t, req, op)
-	}
+	a.fitUnderCaps(t, req, op)
 	for key, tokens := range op.capDraws() {
 		on := capDay{key, op.Day}
 		if s, capped := a.standingUnder(t.Board, on, req); capped && tokens > 0 {
@@ -278,12 +280,15 @@ func (a *Account) join(t *cycle, recount receivedNote) {
 			next.sites = next.sites.With(site)
 		}
 	}
+	if recount.sender == a.self && recount.round == a.granter.round {
+		next.ownSince = cmp.Or(old.ownSince, next.round)
+	}
 	for _, op := range a.tail {
 		next.countUnapplied(op, 1)
 	}
 	for on, al := range old.allowances {
 		if c, capped := t.Board.Caps.On(on.key); capped && c.Version == al.version && al.granted && on.day >= next.from && old.losses == losses {
-			next.allowances[on] = &allowance{version: al.version, top: max(a.room(on, al), 0), told: true, granted: true, block: al.block, askedAhead: al.askedAhead}
+			next.allowances[on] = &allowance{version: al.version, top: max(a.room(on, al), 0), told: true, granted: true, block: al.block, lowAt: al.lowAt, askedAhead: al.askedAhead}
 		}
 	}
 	a.joined = next
@@ -301,7 +306,7 @@ func (a *Account) reportFigures(t *cycle) {
 	}
 	bounds := map[capDay]int64{}
 	for on, bySite := range a.capDrawsFrom(m.from) {
-		if _, capped := t.Board.Caps.On(on.key); capped || on.key == untoldAgents {
+		if _, capped := t.Board.Caps.On(on.key); capped || on.key == untoldAgents || on.key == overruns {
 			bounds[on] += m.ownPart(bySite)
 		}
 	}
@@ -346,8 +351,9 @@ func (a *Account) takeGrants(t *cycle, note receivedNote) {
 	for _, line := range note.lines {
 		if al := a.hearOf(t, line); al != nil {
 			al.granted, al.askedAt = al.granted || line.waits, mesh.Moment{}
+			al.lowAt = (min(al.block, a.room(line.capDay, al)) + 1) / 2 // The granter may give far less than a block.
 			if line.asked > al.recalledSince {
-				al.recalledSince, al.most = line.asked, line.most
+				al.recalledSince, al.most, al.overruns = line.asked, line.most, line.least
 			}
 		}
 	}
