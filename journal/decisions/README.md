@@ -42,6 +42,7 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 - [Closed days of the pool's draws stay on the disk](closed-days-on-disk.md): a late op reads its day again.
 - [One busy document](one-busy-document.md): jobs that follow one another and answer for the text, an index on several cores, and the hot clause that is now the limit.
 - [A formatted text's edits are planned in jobs](plans-in-jobs.md): inquiries had served only plain text, which no real contract is.
+- [Versions share one count of the paragraphs](kept-counts.md): each search and each typed reference in a formatted text had counted them all.
 - [Lighter scenes and quicker images](lighter-images.md): a seventh off Peak's heap, and a fifth off the engine's time.
 
 ## Reviewing, history and Word

@@ -21,7 +21,7 @@ A frozen copy to plan on was [already rejected](one-busy-document.md#admitting-t
 
 A text that is merged on the loop is never lent, so nothing changes at Peak. At 5,000 formatted edits/s on crowded cores, planning was 14% of a node, and the jobs did only a fifth of it.
 The plan itself is no cheaper. [At 12,000 on a quiet machine](../measurements/day-and-peak-in-0.4.md), the p50 fell from 42-43 ms above the floor to 34-39, for 5% more CPU, and the p99 did not move. That build had other changes too.
-Plans that count every paragraph still have the text come back, and cost more than all the others.
+Plans that count every paragraph still have the text come back, but [few now do](kept-counts.md).
 
 ## The laws
 

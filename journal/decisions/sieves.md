@@ -33,6 +33,11 @@ It serves the newest version, and words of 11 bytes or more. A quotation on an o
 
 A full sieve is replaced, so each changed leaf costs two to four fillings. [A patch](sieves.patch) clears the dead columns instead. Filling fell by about a quarter in the benchmark's profile, and the search was no quicker, so it was left out.
 
+## A changed leaf keeps its column
+
+A column may claim too much, so it need not be cleared at all. A leaf that has changed now adds only the new bits of its filter to the column that it had, until that has grown by a quarter. Filters' sizes are rounded up, so that most edits leave them comparable.
+In the same benchmark, three runs side by side, a search with its four edits took 367, 411 and 538 µs of CPU, against 513, 553 and 595. The text weighs 1% more, and a sieve also holds on to its columns' last filters.
+
 ## The laws
 
 A search is given every occurrence of its words, while readers of several moments share the sieves: `TestASieveHidesNoOccurrence`. Its twin does the same in texts of two to eleven letters, with ranges and offsets.
