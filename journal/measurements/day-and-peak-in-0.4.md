@@ -53,7 +53,7 @@ Each of 50 watchers costs a write every 4 ms, and to write less often is to make
 
 Plain text had a p50 of 8 ms [at 10,000 edits/s](../decisions/one-busy-document.md#measured), and formatted text has 34 at 12,000. In one profile at 5,000, on crowded cores, ordinary plans were 14% of a node, and **a few long ones 25%.**
 An edit that types a clause's number, as in "clause 4.2", counts all the paragraphs of its base, to record which clause is meant (`read.unrecordedAmong`). If the number names none, nothing is recorded, and the next such edit counts again. Such a plan also has the text come back from its jobs.
-The next step is to skip that in a document with no numbered list, or to share the count between versions. Neither was tried.
+The next step is to skip that in a document with no numbered list, or to share the count between versions. The second [was built later](../decisions/kept-counts.md).
 
 ## Overload with retries
 
