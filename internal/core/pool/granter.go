@@ -44,6 +44,7 @@ type recount struct {
 	counted    [mesh.Shards]mesh.SiteSet // The sites whose draws are in some account's figures,
 	reporters  [mesh.Shards]mesh.SiteSet // and those accounts.
 	complete   bool
+	carried    carry
 	capsLacked bool // Some account has not had these caps, and never will if changes reach it in another order.
 
 	funds   map[capDay]*fund
@@ -106,11 +107,11 @@ func (b *Board) capTimelines(day Day) uint64 { return b.timelinesDigest(day.On(0
 
 func (a *Account) isGranter() bool { return a.self == Address{LimitShard, a.ahead.members.First()} }
 
-func (g *granter) fund(on capDay) *fund {
-	if g.funds[on] == nil {
-		g.funds[on] = &fund{bounds: map[Address]bound{}}
+func (r *recount) fund(on capDay) *fund {
+	if r.funds[on] == nil {
+		r.funds[on] = &fund{bounds: map[Address]bound{}}
 	}
-	return g.funds[on]
+	return r.funds[on]
 }
 
 // raise never lowers either of an account's totals.
@@ -137,6 +138,8 @@ func (g *granter) hear(a *Account, t *cycle, note receivedNote) {
 	case note.kind == noteFigures:
 	case note.kind == noteLacksCaps:
 		g.capsLacked = g.capsLacked || isOfRound
+	case isOfRound && !g.complete && !g.reporters[note.sender.Shard].Has(note.sender.Site):
+		g.wantedAt = mesh.At(t.Now) // A grant builds on the account's figures. It asks again once it has sent them.
 	case isOfRound:
 		g.hearWants(t, note)
 	default: // While it counts, it hears from those that have yet to join.
@@ -163,7 +166,13 @@ func (g *granter) count(figures receivedNote) {
 	for _, line := range figures.lines {
 		if line.day >= g.from {
 			g.fund(line.capDay).raise(from, line.top, 0)
+			if g.carried.root != 0 { // The figure is part of what is carried, and may be below zero.
+				g.addCarried(from.Shard, line.capDay, -line.top)
+			}
 		}
+	}
+	if g.counted[from.Shard] == mesh.Everyone {
+		g.dropCarried(from.Shard)
 	}
 }
 
@@ -202,7 +211,7 @@ func (g *granter) work(a *Account, t *cycle) {
 	if g.round != 0 && !g.complete {
 		g.complete = !slices.ContainsFunc(shardNumbers, func(s mesh.Shard) bool { return members[s] != 0 && g.counted[s] != mesh.Everyone })
 	}
-	if g.complete {
+	if g.complete || g.carries(a) {
 		g.serve(a, t)
 	}
 	// After a view change, an account that it waits for may never answer, and one that it has not counted may have freed room.
@@ -234,10 +243,12 @@ var shardNumbers = func() (shards []mesh.Shard) {
 func (g *granter) begin(a *Account, t *cycle, views [mesh.Shards]uint64) {
 	g.highest = max(max(g.highest, a.highestRound())>>2+1, round(t.Wall.UnixMilli()))<<2 | round(a.self.Site)
 	changes, caps := t.Board.Caps.state()
+	old := g.recount
 	g.isDue, g.recount = false, recount{
 		round: g.highest, from: g.firstDay(t), basis: basis{t.Board.capTimelines(t.day), caps}, capChanges: changes, views: views, began: mesh.At(t.Now),
 		funds: map[capDay]*fund{}, wanted: map[capDay]bool{},
 	}
+	g.carryFrom(&old)
 }
 
 // An outbox gathers a cycle's lines for each account.
@@ -267,8 +278,12 @@ func (g *granter) serve(a *Account, t *cycle) {
 			if g.funds[capDay{day: on.day}] != nil {
 				c.Limit = min(f.total, 0) - 1 // Some of the date's draws are lost, so it counts as overdrawn.
 			}
-			f.grant(on, c, grants)
-			g.recallFor(t, on, c, recalls)
+			if g.complete || c.since <= g.carried.capChanges {
+				f.grant(on, c, g.fund(capDay{overruns, on.day}).total, grants)
+			}
+			if g.complete {
+				g.recallFor(t, on, c, recalls)
+			}
 		} else {
 			f.wants, f.recalledFor = nil, nil
 			g.isDue = g.isDue || capped
@@ -282,24 +297,31 @@ func (g *granter) serve(a *Account, t *cycle) {
 }
 
 // grant meets the wants that it can, and answers those whose recall has ended. The others wait for the next.
-func (f *fund) grant(on capDay, c Cap, out outbox) {
+func (f *fund) grant(on capDay, c Cap, overrun int64, out outbox) {
 	reachTo := func(w want, goal int64) {
 		f.raise(w.by, max(min(goal-f.reach(w.by), c.Limit-f.total), 0), 0)
 	}
 	covers := func(w want, goal int64) bool { return max(goal-f.reach(w.by), 0) <= c.Limit-f.total }
 	answer := func(w want, recalledSince mesh.Instant) {
 		out[w.by] = append(out[w.by], capLine{
-			capDay: on, version: c.Version, top: f.bounds[w.by].top, waits: f.total <= c.Limit, asked: recalledSince, most: f.reach(w.by) + c.Limit - f.total,
+			capDay: on, version: c.Version, top: f.bounds[w.by].top, waits: f.total <= c.Limit, asked: recalledSince, least: overrun, most: f.reach(w.by) + c.Limit - f.total,
 		})
 	}
 	if len(f.unanswered) == 0 {
+		left, outbid := c.Limit-f.total, map[Address]bool{}
 		for _, w := range f.recalledFor {
 			if covers(w, w.least) {
 				reachTo(w, w.need)
+			} else {
+				outbid[w.by] = max(w.least-f.reach(w.by), 0) <= left
 			}
 		}
 		for _, w := range f.recalledFor {
-			answer(w, w.asked)
+			if !outbid[w.by] {
+				answer(w, w.asked)
+			} else if !slices.ContainsFunc(f.wants, func(later want) bool { return later.by == w.by }) {
+				f.wants = append(f.wants, w) // The request that took its room may be gone, which the next recall will show.
+			}
 		}
 		f.recalledFor = nil
 	}
