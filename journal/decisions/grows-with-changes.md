@@ -51,10 +51,11 @@ Played five times over, 8 and 32 compacted 6,411 and 1,900 MB, in 76 and 45 s. T
 - A lower level of 64 MB compacted 4,473 MB for 6,411. Beside a deep level 0, one of 128 MB lost: 2,075 for 1,900.
 - **Wrong guess:** `write` was a fifth of the CPU, at a call for each block. [Gathering 128 KB](grows-with-changes-table-writes.patch) gained nothing: 23.6 s for 23.0.
 
-**The longer logs take the checkpoints.** A node's logs may have 8 MB together. Beyond that, a shard took a checkpoint if it had a sixty-fourth of them, even on a node with sixteen shards.
-And the budget heard of a checkpoint only a tick later, so others took one for the same excess. Now it hears at once, and a shard needs the mean of the node's logs.
+**Not yet in the product: the longer logs take the checkpoints** ([the patch](grows-with-changes-longer-logs.patch)). It moves the simulator's seeds, whose run had not ended in time.
+A node's logs may have 8 MB together. Beyond that, a shard takes a checkpoint if it has a sixty-fourth of them, even on a node with sixteen shards.
+And the budget hears of a checkpoint only a tick later, so others take one for the same excess. With the patch it hears at once, and a shard needs the mean of the node's logs.
 In the test's model of sixteen shards, the mean by itself makes a checkpoint free 932 KB for 662. With 64 shards only the other change counts.
-The limit is the same, but the logs now stay near it, so an average start replays more.
+The limit is the same, but the logs then stay near it, so an average start replays more.
 
 **Both together, on real nodes.** Old and new ran at once on four cores that were full, with 3,000 edits/s in 1,000 of 10,000 documents, few watchers and no security. Both passed every check.
 
