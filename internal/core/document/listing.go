@@ -250,7 +250,7 @@ func (s *Set) SaveListing(batch *kv.Batch, at Position) (finish func()) {
 func (s *Set) dropListed() {
 	s.listing.saved = false
 	s.open = slices.DeleteFunc(s.open, func(d *Document) bool {
-		unused := d.onlyListed && !d.lacksText() && !d.IsResident() && !d.isDirty && !d.busy && !d.imaging
+		unused := d.onlyListed && !d.lacksText() && !d.IsResident() && !d.isDirty && !d.busy && !d.imaging && d.warmth == notWarming
 		if unused && d.isActive {
 			s.listing.saved = true // The checkpoint has it looked at once more.
 			return false

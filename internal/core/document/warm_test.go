@@ -6,7 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/core/chunk"
 	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
@@ -74,6 +76,39 @@ func TestALearnerWarmsWhatIsEditedAndGivesItsTurnsBack(t *testing.T) {
 	}
 	if r.Close(); r.node.turns.taken != 0 {
 		t.Errorf("%d turns are still taken", r.node.turns.taken)
+	}
+}
+
+// A second Document of one name would save its old record over the other's.
+func TestAListedTextThatAwaitsItsTurnLosesNoLaterEdit(t *testing.T) {
+	donor := newRig(t, 1<<30)
+	donor.apply("lease", "a:1", text.Patch{Insert: "a"})
+	r := donor.blankCopy()
+	r.AddRecords(donor.answer(r.NextPage()), r)
+	r.node.turns.take(1, r.clock.Instant) // Another shard has the only one.
+	r.Warm("lease")
+
+	var batch kv.Batch
+	_, manifest := r.GapOf("lease")
+	for _, ref := range manifest.Chunks() {
+		id := chunk.ID{Doc: "lease", Ref: ref}
+		data, _ := donor.tables.Chunks().Get(id)
+		r.tables.Chunks().Put(&batch, id, data)
+	}
+	r.tables.Disk.Commit(batch)
+	manifest.Replay = 8 * testTuning.MinReplay // That is worth an image once the text is loaded, and not before.
+	r.TextArrived("lease", manifest)
+	r.save()
+	r.settle()
+	r.Evict()
+
+	r.apply("lease", "b:1", text.Patch{Insert: "b"})
+	r.save()
+	r.node.turns.giveBack(1)
+	r.settle()
+	r.save()
+	if r.restart(); r.read("lease") != "ba" {
+		t.Errorf("the text is %q", r.read("lease"))
 	}
 }
 
