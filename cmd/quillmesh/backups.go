@@ -84,7 +84,9 @@ func verifyBackupsCommand() *cobra.Command {
 			}
 			summary, unfit := catalog.Summarize()
 			for _, site := range summary.Sites {
-				if site.Lacks > 0 {
+				if twins := catalog.Twins(site.Name); twins != "" {
+					fmt.Printf("%s: not used, since two copies of it have shipped side by side:%s\n", site.Name, twins)
+				} else if site.Lacks > 0 {
 					fmt.Printf("%s: not yet a whole copy\n", site.Name)
 				} else {
 					fmt.Printf("%s: up to %s\n", site.Name, site.Latest.Format(toTheMillisecond))
@@ -135,7 +137,9 @@ cluster lets in only administrators, until one has made those again and has run 
 			if err != nil {
 				return err
 			}
-			if plan.Lacks > 0 {
+			if twins := catalog.Twins(site); twins != "" && plan.Lacks > 0 {
+				fmt.Printf("This site will fetch its shards from the others, since two copies of it have shipped side by side:%s\n", twins)
+			} else if plan.Lacks > 0 {
 				fmt.Printf("This site had shipped no copy of %d shards. It will fetch them from the others.\n", plan.Lacks)
 			}
 			fmt.Printf("Restored. Once every site is, the cluster has all that was acknowledged before %s.\n", plan.Reach.Format(toTheMillisecond))

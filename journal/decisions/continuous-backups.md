@@ -92,10 +92,20 @@ The test of a second restore still demands that the original be taken unasked, a
 At first any shipment made a branch a rival. So a site that was cut off, and still reached the store, had every restore and every daily `verify` refuse for as long as its runs were kept.
 To ask for two sites would miss a real cluster of which only one can ship. So a run's end says where its node last heard another site, and it is a rival only up to there: alone, it commits nothing.
 
+### A copy by hand at one site (`backup-twin-1`)
+
+Two runs of one node side by side, at only one site, were taken for a replaced process. A drill's erasures then counted, and its copy could win.
+
+| | |
+| --- | --- |
+| refuse, as at two sites | Runs of 5579637ab do not say when they were alone, so a replaced process would make every restore refuse |
+| believe both runs up to the split | The drill may have begun first, while its original restarted, and its next run may have nothing beside it |
+| **take no shard and no erasure from that site** | Chosen, and needs no clock. The site fetches its shards. A person is asked only if the restore would reach over 10 s further with it, or if no other site names one of its erasures |
+
 ### What cannot be known
 
 - Disks that are restored after the cluster has stopped working, and then ship, are exactly what a real restore makes. Only the operator's purpose differs.
-- Directories that are copied by hand, and run while the originals do not, are exactly what putting old directories back makes. Their erasures must then count.
+- Directories that are copied by hand, and run while the originals do not, are exactly what putting old directories back makes. Their erasures must then count. So must those of a copy whose original was cut off for all that time, which is how a replaced process looks.
 - A clock that is wrong throughout a run leaves the same pieces as a right one at another time.
 
 ## Clocks that were ahead (`backup-clock-1`)
@@ -135,7 +145,7 @@ So p99 moves by 0.6 ms, and by 1.0 from the best run to the worst. The store too
 - After a crash a node ships all its shards again. While two sites do so, recent edits are in the backup at one site only.
 - One document needs all the commits of its node since the base, though only its own shard's rows.
 - Pieces are not signed, so whoever has the public key and can write to the store can forge a run.
-- A copy by hand that ships beside its original at only one site is taken for a replaced process (`backup-twin-1`). That could be known, since a replaced process hears no other site, but runs would have to record every gap in what they hear.
+- A site with twins keeps its own records, the policy among them, from before the second run began. If the drill was the first to run, they may be the drill's.
 - After a clock is set back, nobody knows which of its dates was right, so `--at` within that step can give a later state at that site. A clean stop passes for a leap, so the time that a restore says it has reached can be far too modest.
 - A run that is dated ahead is believed until some node of its site begins another. Three clocks that are ahead can expire backups early by an eighth of the time for which they are wrong.
 - An erasure that an override undid is still applied by a later restore, even if the document has since been put on hold.

@@ -28,6 +28,7 @@ type Catalog struct {
 
 	until    map[string]int64 // the branches of the lineage that is followed, and how far each belongs to it
 	choice   choice
+	twins    map[branchSite]twins
 	diverged error // nothing can be restored until a person has chosen
 }
 
@@ -156,7 +157,7 @@ func (c *Catalog) floor(r *run) uint64 {
 // choose finds the stretch that takes a site's part nearest to a time, and of two such the one with less to replay.
 func (c *Catalog) choose(among branches, site string, p Part, at int64) (best located, found bool) {
 	for _, s := range c.kept[p] {
-		until := c.until[s.run.Restore]
+		until := c.believedUntil(s.run, p)
 		if !among.has(s.run) || s.run.Site != site || s.From.At > min(at, until) {
 			continue
 		}

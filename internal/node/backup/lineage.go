@@ -143,6 +143,7 @@ func (c *Catalog) Follow(names ...string) error {
 		}
 	}
 	c.until, c.choice, c.diverged = map[string]int64{}, choice{With: slices.Compact(slices.Sorted(slices.Values(made.With)))}, nil
+	c.twins = map[branchSite]twins{}
 	for _, b := range all {
 		if !slices.Contains(kept, b) {
 			c.choice.Without = append(c.choice.Without, b.id)
@@ -154,7 +155,7 @@ func (c *Catalog) Follow(names ...string) error {
 				c.until[b.id] = min(c.until[b.id], next.born)
 			}
 		}
-		c.diverged = errors.Join(c.diverged, b.checkTwins())
+		c.diverged = errors.Join(c.diverged, c.findTwins(b))
 	}
 	if open := filter(kept, rivals); len(open) > 0 {
 		c.diverged = fmt.Errorf("%w. Add --lineage with its name, the same at every site:%s", ErrDiverged, describe(open))
@@ -171,25 +172,6 @@ func later(a, b *branch) *branch {
 
 func filter[T any](all []T, keep func(T) bool) []T {
 	return slices.DeleteFunc(slices.Clone(all), func(x T) bool { return !keep(x) })
-}
-
-// checkTwins finds a copy whose directories were made by hand, and so began no branch.
-// At one site that is only a process which lived on after it was replaced, and could commit nothing of its own.
-func (b *branch) checkTwins() error {
-	var list strings.Builder
-	sites := map[string]bool{}
-	for _, first := range b.runs {
-		for _, second := range b.runs {
-			if first.Site == second.Site && first.Node == second.Node && first.outlived(second, end.worked) {
-				sites[first.Site] = true
-				fmt.Fprintf(&list, "\n  %s: %s shipped until %s, and %s began beside it", first.Node, first.name, show(first.End.At), second.name)
-			}
-		}
-	}
-	if len(sites) < 2 {
-		return nil
-	}
-	return fmt.Errorf("%w. Move all the folders of the other out of the store:%s", ErrDiverged, &list)
 }
 
 func (b *branch) name() string {

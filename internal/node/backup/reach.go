@@ -31,6 +31,9 @@ func (c *Catalog) reach(at int64, parts Parts) (among branches, reach int64, err
 		among.from = "" // Earlier copies make up the number, and lose to the branch's own.
 		reach, err = c.reachAt(mesh.Sites-1, among, at, parts)
 	}
+	if c.needsTwins(at, parts, reach) {
+		return among, 0, errTwins(c.twins, " The other two sites do not reach that time.")
+	}
 	return among, reach, err
 }
 

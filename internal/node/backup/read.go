@@ -6,6 +6,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"iter"
+	"maps"
+	"slices"
 	"sync"
 
 	"quillmesh.dev/quillmesh/internal/wire"
@@ -104,7 +106,7 @@ func (s *readSegment) bearsOut(claim located) error {
 
 // erased gives the names of all the documents that the lineage has erased, at any time and any site.
 func (r Reader) erased(ctx context.Context, c *Catalog) (map[string]bool, error) {
-	all := map[string]bool{}
+	all := map[string]bool{} // false if only a site with twins names it
 	for _, run := range c.runs {
 		floor, until := c.floor(run), c.until[run.Restore]
 		for _, n := range run.Erasures {
@@ -128,8 +130,13 @@ func (r Reader) erased(ctx context.Context, c *Catalog) (map[string]bool, error)
 				return nil, damaged(erasedName(run.name, n), "%w", err)
 			}
 			for _, name := range names {
-				all[name] = true
+				all[name] = all[name] || !c.hasTwin(run)
 			}
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(all)) {
+		if !all[name] {
+			return nil, errTwins(c.twins, fmt.Sprintf(" No other site has erased %q.", name))
 		}
 	}
 	return all, nil

@@ -53,7 +53,9 @@ func (c *Catalog) Plan(site string, at time.Time, parts Parts) (*Plan, error) {
 		}
 		if s, found := c.choose(among, site, p, plan.at); found {
 			plan.chosen = append(plan.chosen, s)
-		} else if plan.Lacks++; p == Own {
+		} else if plan.Lacks++; p == Own && c.Twins(site) != "" {
+			return nil, errTwins(c.twins, " This site can also start on empty disks, once the other two are restored.")
+		} else if p == Own {
 			return nil, fmt.Errorf("the store has no copy of a site %q for that time; it knows of %q. If the name is right, restore the other two and start this one on empty disks", site, c.Sites())
 		}
 	}
@@ -68,7 +70,7 @@ func (r Reader) Restore(ctx context.Context, plan *Plan, to Disk) error {
 	}
 	for _, run := range plan.catalog.runs {
 		if chosen := slices.DeleteFunc(slices.Clone(plan.chosen), func(s located) bool { return s.run != run }); len(chosen) > 0 {
-			if err := r.replay(ctx, chosen, min(plan.at, plan.catalog.until[run.Restore]), to); err != nil {
+			if err := r.replay(ctx, chosen, min(plan.at, plan.catalog.believedUntil(run, chosen[0].Part)), to); err != nil {
 				return err
 			}
 		}

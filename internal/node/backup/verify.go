@@ -65,6 +65,11 @@ func (r Reader) Verify(ctx context.Context, c *Catalog) (pieces int, err error) 
 		count, fault := r.verifyAsItExpires(ctx, c, run)
 		pieces, err = pieces+count, errors.Join(err, fault)
 	}
+	if len(c.twins) > 0 && c.diverged == nil {
+		if _, doubt := r.erased(ctx, c); errors.Is(doubt, ErrDiverged) { // Other faults have been reported, or were pieces that expired.
+			err = errors.Join(err, doubt)
+		}
+	}
 	return pieces, err
 }
 
