@@ -81,8 +81,18 @@ type allowance struct {
 // isMember reports whether the allowances still hold.
 func (a *Account) isMember(board *Board, day Day) bool {
 	m := &a.joined
-	return m.round != 0 && a.ahead.joinings[a.self.Site] == joining{m.round, a.self.Site} &&
-		m.losses == board.losses.Load() && m.onLine == a.timeline && m.from.Rewinds() == day.Rewinds()
+	return m.round != 0 && a.answersForItsSites() && m.losses == board.losses.Load() && m.onLine == a.timeline && m.from.Rewinds() == day.Rewinds()
+}
+
+// answersForItsSites is false once another has joined for this site, or a site that was absent has joined for itself.
+// That one may be granted room before this account joins again, and what it then freed would be room for both.
+func (a *Account) answersForItsSites() bool {
+	for site := range a.joined.sites.With(a.self.Site).All() {
+		if a.ahead.joinings[site] != (joining{a.joined.round, a.self.Site}) {
+			return false
+		}
+	}
+	return true
 }
 
 // countUnapplied is told of an op as it enters the tail, and with a sign of -1 as it leaves.

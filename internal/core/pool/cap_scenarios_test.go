@@ -124,7 +124,7 @@ func TestWhatARestoreRevivesPassesNoCap(t *testing.T) {
 		m.ask(Address{1, 0}, Request{Kind: Release, Hold: "h"})
 		want("a debt that is released", m, 40)
 
-		for _, day := range []Day{5, 7} {
+		for _, day := range []Day{5, 7, dayOf(1, 4), dayOf(1, 5), dayOf(1, 7)} { // The last are after the clocks have gone back.
 			m = revive(Owe, ReportUsage)
 			m.days = [mesh.Sites]Day{day, day, day}
 			m.expire()
@@ -309,6 +309,34 @@ func TestAGranterThatWasAwayCarriesNoBounds(t *testing.T) {
 		m.ask(Address{1, 1}, Request{Tokens: 500})
 		if charged, _ := m.charged(); charged != 801 {
 			t.Errorf("%d tokens are charged under a cap of 1000", charged)
+		}
+	}
+}
+
+// One site answers for an absent one, and misses the round in which that returns and ends a hold. Both then ask for the room that was freed.
+func TestWhatAReturnedSiteFreesIsSpentOnlyOnce(t *testing.T) {
+	for seed := range uint64(12) { // In some, an account also restarts.
+		m := newCapModel(seed)
+		keeper, returned := Address{1, mesh.Site(seed % 2)}, Address{1, mesh.Site(2 - seed%2*2)}
+		m.setCap("agent:a", 100)
+		m.changeView(1, mesh.Everyone.Without(returned.Site))
+		m.ask(keeper, Request{Kind: Reserve, Hold: "h", Tokens: 60})
+		m.changeView(1, mesh.Everyone)
+		m.deaf = &keeper
+		m.ask(returned, Request{Tokens: 1})
+		m.ask(returned, Request{Kind: Release, Hold: "h"})
+		if seed%4 < 2 {
+			m.deaf = nil
+			m.settle(mesh.Everyone)
+		}
+		for _, at := range []Address{keeper, returned} {
+			m.shards[1].replicas[at.Site].waiting = []Request{Request{Tokens: 60, Spender: SpenderOf("d", "a")}.ArrivedAt(m.now)}
+			m.serve(at)
+		}
+		m.deaf = nil
+		m.settle(mesh.Everyone)
+		if charged, _ := m.charged(); charged < 60 || charged > 61 || m.failure != nil {
+			t.Errorf("seed %d: %d tokens are charged under a cap of 100: %v", seed, charged, m.failure)
 		}
 	}
 }

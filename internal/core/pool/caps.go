@@ -17,7 +17,7 @@ import (
 // Allowances and bounds are in memory alone. When they are lost or in doubt, the granter begins a round, and counts afresh:
 // each account logs that it has joined, and once that is committed it reports its bounds. From then on it takes no grant of
 // an earlier round. So of two granters only the later can grant anything that the other has not counted.
-// A member joins for an absent site too, which ends that site's allowances.
+// A member joins for an absent site too, which ends that site's allowances. Its own end if that site joins for itself first.
 
 // The IDs of caps begin with one of these. EachAgent is for every agent that has no cap of its own.
 const (

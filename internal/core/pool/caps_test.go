@@ -28,6 +28,7 @@ type capModel struct {
 	days      [mesh.Sites]Day
 	heard     [mesh.Sites]int // How many changes each site has.
 	stalls    bool
+	deaf      *Address     // It gets no notes about caps.
 	upgraded  mesh.SiteSet // The sites that write format 13, beside those that have heard of a cap.
 	changes   []Cap
 	net, late []Ask
@@ -218,7 +219,11 @@ func (m *capModel) allAsWritten(site mesh.Site, requests []Request) (written []R
 	return written
 }
 
-func (m *capModel) deliver(ask Ask) { m.shards[ask.To.Shard].replicas[ask.To.Site].Asked(m.now, ask) }
+func (m *capModel) deliver(ask Ask) {
+	if m.deaf == nil || *m.deaf != ask.To || !ask.IsAboutCaps() {
+		m.shards[ask.To.Shard].replicas[ask.To.Site].Asked(m.now, ask)
+	}
+}
 
 func (m *capModel) post(at Address, to mesh.Site) {
 	report, _ := m.shards[at.Shard].replicas[at.Site].Report()
