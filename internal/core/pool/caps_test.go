@@ -315,31 +315,39 @@ func (m *capModel) changeCap(site mesh.Site) {
 // settle runs the members with no faults, until no request waits.
 func (m *capModel) settle(members mesh.SiteSet) (refused int) {
 	for i, waits := 0, true; waits || i < 8; i++ {
-		if waits = false; i == 200 {
+		if i == 200 {
 			m.failure = cmp.Or(m.failure, fmt.Errorf("requests wait for ever"))
 			return 0
 		}
-		m.now = m.now.Add(100 * time.Millisecond)
-		for shard := range mesh.Shard(capShards) {
-			s := &m.shards[shard]
-			for site := range members.All() {
-				m.apply(s, site, math.MaxInt)
-				refused += m.serve(Address{shard, site})
-				for len(s.replicas[site].tail) > 0 {
-					m.commit(s, site)
-				}
-				for to := range members.All() {
-					m.post(Address{shard, site}, to)
-				}
-				waits = waits || len(s.replicas[site].waiting) > 0
-			}
-		}
-		for _, ask := range m.net {
-			m.deliver(ask)
-		}
-		m.net = nil
+		var more int
+		more, waits = m.beat(members)
+		refused += more
 	}
 	return refused
+}
+
+// beat gives each member one turn, and delivers all that was sent.
+func (m *capModel) beat(members mesh.SiteSet) (refused int, waits bool) {
+	m.now = m.now.Add(100 * time.Millisecond)
+	for shard := range mesh.Shard(capShards) {
+		s := &m.shards[shard]
+		for site := range members.All() {
+			m.apply(s, site, math.MaxInt)
+			refused += m.serve(Address{shard, site})
+			for len(s.replicas[site].tail) > 0 {
+				m.commit(s, site)
+			}
+			for to := range members.All() {
+				m.post(Address{shard, site}, to)
+			}
+			waits = waits || len(s.replicas[site].waiting) > 0
+		}
+	}
+	for _, ask := range m.net {
+		m.deliver(ask)
+	}
+	m.net = nil
+	return refused, waits
 }
 
 // drain heals all but one site, and has one account spend whatever the caps have left.
