@@ -33,6 +33,8 @@ const (
 	quietRate = 200
 	// loadLasts is how long a node counts as loaded after it has been.
 	loadLasts = 10 * time.Second
+	// rateLags is how long after a start its replay may still show in the rate of entries.
+	rateLags = 3 * time.Second
 )
 
 // batching has a busy node make fewer and larger packets, and a starved one syncs too, since its time goes to those more
@@ -47,6 +49,7 @@ type batching struct {
 	pressedAt, workedAt atomic.Int64
 	starvedUntil        atomic.Int64 // loadLasts after it last was
 
+	unreadyAt  int64 // when it was last not ready
 	starvation starvation
 }
 
@@ -77,6 +80,10 @@ func (b *batching) adjust(rate float64, late time.Duration, ready bool) {
 	b.disk.Gather(syncs)
 	heap.Working(rate)
 	heap.Busy(busy)
+	if !ready {
+		b.unreadyAt = now
+	}
+	heap.InService(now-b.unreadyAt > int64(rateLags))
 	heap.Starved(starved || !ready) // A start is short of CPU before it has any rate of entries.
 }
 

@@ -20,7 +20,7 @@ const (
 	minRoom      = 12 << 20
 	maxRoom      = 256 << 20
 	leastPercent = 25
-	// A busy node gets more: each collection is a tenth of a second of late edits.
+	// A busy node gets at least this: each collection is a tenth of a second of late edits.
 	busyRoom = 512 << 20
 	// Edits are late while the collector marks. With so much room for each entry a second, it marks for well under 1% of the time.
 	// That room is at most one part in workShare of the limit.
@@ -31,13 +31,14 @@ const (
 	// A starved node allocates slowly while waiting requests swell its heap. Pacing by that rate would take ever more of its CPU.
 	starvedPercent = 300
 	// A start replays and loads at full speed, which looks both busy and starved. So at first
-	// neither lets the heap grow past startHeap.
+	// neither lets the heap grow past startHeap, unless the node is busy with its clients' edits.
 	startTime = 15 * time.Second
 	startHeap = 240 << 20
 )
 
 var (
 	busy, starved atomic.Bool
+	inService     atomic.Bool
 	workRoom      atomic.Uint64
 	limit         atomic.Int64 // the runtime's
 )
@@ -47,6 +48,9 @@ func Working(rate float64) { workRoom.Store(uint64(rate * roomPerEntry)) }
 
 // Busy says whether the process has so much to do that rare collections are worth more memory.
 func Busy(is bool) { busy.Store(is) }
+
+// InService says whether the process has been ready for so long that its rate of entries is no longer that of its start.
+func InService(is bool) { inService.Store(is) }
 
 // Starved says whether the process is short of CPU, which makes memory the cheaper of the two.
 func Starved(is bool) { starved.Store(is) }
@@ -93,12 +97,12 @@ func percent(live, stacks, perSecond uint64, age time.Duration) int {
 	room, extra := min(max(perSecond, minRoom), maxRoom), min(roomPerStackByte*stacks, busyRoom)
 	extra = max(extra, min(workRoom.Load(), uint64(limit.Load())/workShare))
 	if busy.Load() {
-		extra = busyRoom
+		extra = max(extra, busyRoom)
 	}
 	if starved.Load() {
 		extra = max(extra, live*starvedPercent/100)
 	}
-	if age < startTime {
+	if age < startTime && !(busy.Load() && inService.Load()) {
 		extra = min(extra, startHeap-min(live, startHeap))
 	}
 	return int(min(max(100*max(room, extra)/max(live, 1), leastPercent), 800))

@@ -50,3 +50,25 @@ func TestAWorkingNodeGetsRoomForItsRateWithinItsLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestAYoungNodeThatIsBusyWithItsClientsGetsItsRoom(t *testing.T) {
+	Busy(true)
+	InService(true)
+	defer Busy(false)
+	defer InService(false)
+	if got := percent(256<<20, 0, 15<<20, 5*time.Second); got != 200 {
+		t.Errorf("its heap may grow by %d%%", got)
+	}
+}
+
+func TestABusyNodeGetsNoLessRoomThanItsRateEarns(t *testing.T) {
+	Working(20_000)
+	Busy(true)
+	limit.Store(8 << 30)
+	defer Working(0)
+	defer Busy(false)
+	defer limit.Store(0)
+	if got := percent(256<<20, 0, 15<<20, time.Hour); got != 400 {
+		t.Errorf("its heap may grow by %d%%", got)
+	}
+}
