@@ -3,6 +3,7 @@ package chunk
 import (
 	"cmp"
 	"io"
+	"slices"
 
 	"quillmesh.dev/quillmesh/internal/kv"
 )
@@ -15,6 +16,9 @@ type Writer struct {
 	buffer []byte
 	refs   []Ref
 
+	inDetails bool     // the chunk that is being filled
+	details   []uint32 // places in refs
+
 	batch      kv.Batch // of short chunks, which are not worth a commit each
 	batchBytes int
 }
@@ -24,7 +28,22 @@ func (s Store) NewWriter(doc string, size int) *Writer {
 	return &Writer{store: s, doc: doc, size: size}
 }
 
-func (w *Writer) Write(data []byte) (written int, err error) {
+func (w *Writer) Write(data []byte) (int, error) { return w.write(data, false) }
+
+// WriteDetails is Write for bytes that are to share no chunk with the rest.
+func (w *Writer) WriteDetails(data []byte) error {
+	_, err := w.write(data, true)
+	return err
+}
+
+// Details gives the places of their chunks among those that Finish has returned.
+func (w *Writer) Details() []uint32 { return w.details }
+
+func (w *Writer) write(data []byte, areDetails bool) (written int, err error) {
+	if areDetails != w.inDetails {
+		err = w.cut()
+		w.inDetails = areDetails
+	}
 	for written < len(data) && err == nil {
 		n := min(len(data)-written, w.size-len(w.buffer))
 		w.buffer = append(w.buffer, data[written:written+n]...)
@@ -60,11 +79,14 @@ func (w *Writer) cut() error {
 	if len(w.buffer) == 0 {
 		return nil
 	}
-	err := w.add(w.buffer)
-	if w.buffer = w.buffer[:0]; w.batchBytes > 0 {
-		w.buffer = nil // The batch still has it.
+	if w.inDetails {
+		w.details = append(w.details, uint32(len(w.refs)))
 	}
-	return err
+	data := w.buffer
+	if w.buffer = data[:0]; w.batchBytes+len(data) < w.size {
+		data = slices.Clone(data) // The batch will keep it.
+	}
+	return w.add(data)
 }
 
 func (w *Writer) add(data []byte) error {

@@ -98,8 +98,11 @@ func (s *Set) Hurry(name string) {
 	}
 }
 
-// AwaitsCopy reports whether a document has no text here, not even an earlier one, until another site's has been copied.
-func (s *Set) AwaitsCopy(d *Document) bool {
+// AwaitsCopy reports whether a document has no text here, not even an earlier one, until another site's has been copied. An early one counts if onlyWords is set.
+func (s *Set) AwaitsCopy(d *Document, onlyWords bool) bool {
+	if d.HasEarlyText() {
+		return !onlyWords
+	}
 	return d.lacksText() && !d.TextGivenUp() && d.earlier == nil && s.stored[d.name] == nil
 }
 

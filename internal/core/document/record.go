@@ -184,6 +184,7 @@ func (g Gap) proto() *pb.Document_Gap {
 type Manifest struct {
 	ImageVersion mesh.Vector
 	Image        []chunk.Ref // none for a document that has only a tail
+	Details      []uint32    // the places in Image of the chunks that an early text does without
 	Tail         []Segment
 	Replay       time.Duration // about how long it takes to merge the edits beyond the image
 }
@@ -212,6 +213,12 @@ func (m Manifest) extended(segments []Segment) Manifest {
 	return m
 }
 
+// withImage is the manifest with the image of another, and what is left of its own tail.
+func (m Manifest) withImage(of Manifest) Manifest {
+	of.Tail, of.Replay = beyond(of.ImageVersion, m.Tail), m.Replay
+	return of
+}
+
 // beyond is the segments that hold any edit that the version lacks.
 func beyond(version mesh.Vector, segments []Segment) []Segment {
 	return slices.DeleteFunc(slices.Clone(segments), func(s Segment) bool { return version.Includes(s.To) })
@@ -219,14 +226,14 @@ func beyond(version mesh.Vector, segments []Segment) []Segment {
 
 func (m Manifest) Proto() *pb.Manifest {
 	return &pb.Manifest{
-		ImageVersion: pb.Numbers(m.ImageVersion), Image: mapped(m.Image, chunk.Ref.Proto),
+		ImageVersion: pb.Numbers(m.ImageVersion), Image: mapped(m.Image, chunk.Ref.Proto), ImageDetails: m.Details,
 		Tail: mapped(m.Tail, Segment.Proto), ReplayNanoseconds: int64(m.Replay),
 	}
 }
 
 func ManifestFrom(m *pb.Manifest) Manifest {
 	return Manifest{
-		ImageVersion: pb.Vector(m.GetImageVersion()), Image: mapped(m.GetImage(), chunk.RefFrom),
+		ImageVersion: pb.Vector(m.GetImageVersion()), Image: mapped(m.GetImage(), chunk.RefFrom), Details: m.GetImageDetails(),
 		Tail: mapped(m.GetTail(), SegmentFrom), Replay: time.Duration(m.GetReplayNanoseconds()),
 	}
 }

@@ -70,7 +70,7 @@ func (s *Set) remakeIfDue(d *Document) {
 	s.countJob(bytes)
 	s.node.Disk.Spend(d.weight)
 	s.startJob(job.Heavy, func() job.Result {
-		refs, err := s.remakeImage(past, from, target)
+		made, err := s.remakeImage(past, from, target)
 		var damaged *Gap
 		if errors.Is(err, chunk.ErrDamaged) {
 			damaged = past.damagedPart()
@@ -84,7 +84,7 @@ func (s *Set) remakeIfDue(d *Document) {
 			}
 			d.remaking.notBefore, d.remaking.damaged, d.remaking.reported = s.now.Instant.Add(pause), damaged, false
 			if err == nil && slices.Equal(d.manifest.Image, past.manifest.Image) {
-				d.manifest = Manifest{target, refs, beyond(target, d.manifest.Tail), d.manifest.Replay}
+				d.manifest = d.manifest.withImage(made)
 				d.failure, s.saveWanted = nil, true
 				if d.text != nil && d.text.HasColdHistory() {
 					s.unload(d) // That lies in the image which has been replaced.
@@ -96,14 +96,14 @@ func (s *Set) remakeIfDue(d *Document) {
 	})
 }
 
-func (s *Set) remakeImage(past *Past, from remakeFrom, target mesh.Vector) ([]chunk.Ref, error) {
+func (s *Set) remakeImage(past *Past, from remakeFrom, target mesh.Vector) (Manifest, error) {
 	var t *text.Doc
 	err := Contain(func() (err error) {
 		t, err = past.remake(from, target)
 		return err
 	})
 	if err != nil {
-		return nil, err
+		return Manifest{}, err
 	}
 	return s.writeImage(past.Name, t.Freeze(), false)
 }

@@ -49,8 +49,13 @@ const pagesInPart = 24
 func (f *Frozen) conflictParts(groups [][]*leaf) (parts []partEncoder) {
 	t := &f.patches
 	parts = append(parts, func(w *columnWriter) []byte { return t.encodeHead(w, groups) })
-	for pages := range slices.Chunk(append(slices.Clone(t.excerpts.full), t.excerpts.last), pagesInPart) {
-		parts = append(parts, func(w *columnWriter) []byte { return encodeExcerptPages(w, pages) })
+	pages := append(slices.Clone(t.excerpts.full), t.excerpts.last)
+	for n := 0; n < len(pages); n += pagesInPart {
+		encode := func(w *columnWriter) []byte { return encodeExcerptPages(w, pages[n:min(n+pagesInPart, len(pages))]) }
+		if n < pagesInDetails(len(pages)) {
+			encode = asDetails(encode)
+		}
+		parts = append(parts, encode)
 	}
 	for n := 0; n < t.records.count; n += recordsInPart {
 		parts = append(parts, func(w *columnWriter) []byte { return f.encodePatchRecords(w, n, min(n+recordsInPart, t.records.count)) })
@@ -58,14 +63,24 @@ func (f *Frozen) conflictParts(groups [][]*leaf) (parts []partEncoder) {
 	for _, leaves := range groups {
 		parts = append(parts, func(w *columnWriter) []byte { return encodeFootprints(w, leaves, t.first()) })
 	}
-	return append(parts, sceneParts(groups)...)
+	for _, scenes := range sceneParts(groups) {
+		parts = append(parts, asDetails(scenes))
+	}
+	return parts
 }
 
 // decodeConflicts reads what conflictParts wrote.
 func (d *Doc) decodeConflicts(r *imageReader, leaves []*leaf) {
 	groups := d.decodePatches(r, leaves, readRestOfNotes, patchColumns, d.decodePatchRecords)
-	r.decodeParts(uint64(len(groups)), footprintColumns, func(i int, p part) error { return d.decodeFootprints(p, groups[i]) })
-	decodeScenes(r, groups)
+	read := r.bytes
+	if r.isEarly && r.err == nil {
+		d.standInForExcerpts()
+		read = func(buffer []byte) []byte { return r.partWithoutLastColumn(buffer, footprintColumns) }
+	}
+	r.decodePartsBy(read, uint64(len(groups)), footprintColumns, func(i int, p part) error { return d.decodeFootprints(p, groups[i]) })
+	if !r.isEarly {
+		decodeScenes(r, groups)
+	}
 }
 
 func (t *patchTable) encodeHead(out *columnWriter, groups [][]*leaf) []byte {
@@ -117,8 +132,9 @@ func (d *Doc) decodePatches(r *imageReader, leaves []*leaf, finishNotes func(*wi
 		}
 		return p.end()
 	})
-	for n := 0; n < pages && r.err == nil; n += pagesInPart {
-		r.fail(t.excerpts.decodePages(wire.NewReader(r.bytes(nil)), n == 0))
+	first := pagesInDetails(pages) * bit(r.isEarly)
+	for n := first; n < pages && r.err == nil; n += pagesInPart {
+		r.fail(t.excerpts.decodePages(wire.NewReader(r.bytes(nil)), n == first))
 	}
 	if len(leaves) > 0 || t.excerpts.end() != t.first().plus(records) {
 		r.fail(wire.ErrMalformed)
@@ -290,7 +306,9 @@ func encodeFootprints(out *columnWriter, leaves []*leaf, first patchID) []byte {
 			c[colRivals].Text(b.rivals)
 		}
 	}
-	return out.pack(colRivals, 1)
+	part := out.pack(colRivals, 1)
+	out.detailBytes = out.lastColumnBytes
+	return part
 }
 
 func (d *Doc) decodeFootprints(p part, leaves []*leaf) error {
@@ -306,6 +324,10 @@ func (d *Doc) decodeFootprints(p part, leaves []*leaf) error {
 		return m
 	}
 	readCount := func() int { return int(p[colFootprintCounts].Below(uint64(len(p[colFootprintPatches].Rest()) + 1))) }
+	rivals := p[colRivals]
+	if d.isEarly {
+		rivals = nil
+	}
 	for _, l := range leaves {
 		l.footprints.spread = make([]footprint, readCount())
 		last := d.patches.first()
@@ -324,7 +346,7 @@ func (d *Doc) decodeFootprints(p part, leaves []*leaf) error {
 			}
 			l.footprints.piles = append(l.footprints.piles, pile)
 		}
-		if l.readBrackets(p[colBrackets], p[colRivals]); p.failed() {
+		if l.readBrackets(p[colBrackets], rivals); p.failed() {
 			break
 		}
 	}
@@ -351,11 +373,14 @@ func (b *bracket) write(w *wire.Writer) {
 	}
 }
 
-// readBrackets must follow the leaf's footprints.
+// readBrackets must follow the leaf's footprints. An early text has no rivals.
 func (l *leaf) readBrackets(r, rivals *wire.Reader) {
 	l.brackets = make([]bracket, r.Count())
 	for i := range l.brackets {
-		l.brackets[i] = bracket{slot: readSlot(r, startSlot, l.lastSlot()), depth: unzigzag(r.Below(1 << 32)), rivals: rivals.Text()}
+		l.brackets[i] = bracket{slot: readSlot(r, startSlot, l.lastSlot()), depth: unzigzag(r.Below(1 << 32))}
+		if rivals != nil {
+			l.brackets[i].rivals = rivals.Text()
+		}
 		if r.Bool() {
 			l.brackets[i].when = &condition{firsts(r.Vector()), firsts(r.Vector())}
 		}

@@ -37,7 +37,10 @@ func DecodeFrom(r io.Reader, chunks ...Chunk) (*Doc, error) {
 }
 
 func decode(in io.Reader, limits *limits, chunks ...Chunk) (*Doc, error) {
-	r := &imageReader{in: bufio.NewReaderSize(in, 512), chunks: chunks}
+	return (&imageReader{in: bufio.NewReaderSize(in, 512), chunks: chunks}).decode(limits)
+}
+
+func (r *imageReader) decode(limits *limits) (*Doc, error) {
 	imageFormat, err := r.ReadByte()
 	if err != nil {
 		return nil, err
@@ -57,6 +60,11 @@ func decode(in io.Reader, limits *limits, chunks ...Chunk) (*Doc, error) {
 			return nil, wire.ErrMalformed
 		}
 		d.ShelveDetails()
+	}
+	if r.isEarly {
+		if d.isEarly, d.lacksDetails = true, true; imageFormat != format || d.coldHistory != nil {
+			return nil, wire.ErrMalformed
+		}
 	}
 	leaves, err := d.decodeLeaves(r)
 	if err != nil {
@@ -173,6 +181,10 @@ func (d *Doc) dotAged(n uint64) dot {
 
 // decodeParts reads so many parts in turn, and decodes several at once.
 func (r *imageReader) decodeParts(count uint64, columns int, decode func(i int, p part) error) {
+	r.decodePartsBy(r.bytes, count, columns, decode)
+}
+
+func (r *imageReader) decodePartsBy(read func(buffer []byte) []byte, count uint64, columns int, decode func(i int, p part) error) {
 	var mutex sync.Mutex // for r and taken
 	taken := 0
 	next := func(u *columnReader, last error) (i int, ok bool) {
@@ -182,7 +194,7 @@ func (r *imageReader) decodeParts(count uint64, columns int, decode func(i int, 
 		if uint64(taken) == count || r.err != nil {
 			return 0, false
 		}
-		u.packed, taken = r.bytes(u.packed), taken+1
+		u.packed, taken = read(u.packed), taken+1
 		return taken - 1, r.err == nil
 	}
 	inParallelUrgently(int(min(count, urgentCores)), func(int) {

@@ -61,6 +61,8 @@ type world struct {
 
 	shelfRand *rand.Rand // nil unless the sites leave old versions on their disks
 	disks     [mesh.Sites]testDisk
+
+	onApply func(mesh.Site, *Edit, Change) // may be nil
 }
 
 type site struct {
@@ -245,6 +247,9 @@ func (w *world) apply(s mesh.Site, e *Edit) {
 		d.Freeze().Release() // must not free what other readers hold
 	}
 	fits, change := d.Fits(e), d.Apply(e)
+	if w.onApply != nil {
+		w.onApply(s, e, change)
+	}
 	if fits == isMalformed(e) || change.Rejected == fits {
 		w.Fatalf("%+v: fits is %v, and rejected is %v", e, fits, change.Rejected)
 	}

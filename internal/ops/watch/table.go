@@ -13,8 +13,8 @@ var (
 
 // What the nodes of a site ask of each other for this package.
 var (
-	methodPull    = node.DeclareOneStep(4, (*Ops).pullHere).Versioned()
-	methodNewest  = node.Declare(5, (*Ops).newestHere).OfText()
-	methodBridge  = node.Declare(6, (*Ops).bridgeHere).Versioned()
-	methodExcerpt = node.Declare(31, (*Ops).excerptHere).Versioned()
+	methodPull    = node.DeclareOneStep(4, (*Ops).pullHere).Versioned().OfWords(node.Always)
+	methodNewest  = node.Declare(5, (*Ops).newestHere).OfText().OfWords(node.Always)
+	methodBridge  = node.Declare(6, (*Ops).bridgeHere).Versioned().OfWords(node.Always)
+	methodExcerpt = node.Declare(31, (*Ops).excerptHere).Versioned().OfWords(node.Always)
 )

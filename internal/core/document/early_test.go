@@ -1,0 +1,151 @@
+package document
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"quillmesh.dev/quillmesh/internal/core/chunk"
+	"quillmesh.dev/quillmesh/internal/core/pb"
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/kv"
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// returning is a site that has a snapshot of a large text with conflicts, and all of its image but the details.
+type returning struct {
+	*rig
+	donor    *rig
+	manifest Manifest
+}
+
+func newReturning(t *testing.T, memory int) returning {
+	r := returning{rig: newRig(t, memory), donor: newRig(t, 1<<30)}
+	r.rig.apply("lease", "w:0", text.Patch{Insert: strings.Repeat("rent ", 2000)})
+	r.donor.apply("lease", "w:0", text.Patch{Insert: strings.Repeat("rent ", 2000)})
+	r.read("lease")
+	r.save()
+	for n := range 20 {
+		r.donor.applyRival(n)
+	}
+	r.donor.imageNow("lease")
+	record, _ := r.donor.tables.Record("lease")
+	r.manifest, r.applied = ManifestFrom(record.Manifest), r.donor.applied
+	adoption, err := r.tables.Adopt([]*pb.NamedDocument{{Name: "lease", Document: record}})
+	r.must(err)
+	var batch kv.Batch
+	r.must(adoption.AddTo(&batch))
+	r.tables.Disk.Commit(batch)
+	old := r.Set
+	r.restart()
+	r.Inherit(old)
+	r.copy(r.manifest.EarlyChunks())
+	r.EarlyTextArrived("lease", r.manifest)
+	return r
+}
+
+// applyRival replaces the first word, as each other rival has done.
+func (r *rig) applyRival(n int) {
+	e := r.edit("lease", fmt.Sprint("rival", n, ":1"), text.Patch{Delete: 4, Insert: fmt.Sprint("fee", n)})
+	e.Base, e.Author.Name = mesh.Vector{1}, fmt.Sprint("rival", n)
+	r.Apply(r.Get("lease"), e, nil, r)
+}
+
+func (r returning) copy(refs []chunk.Ref) {
+	var batch kv.Batch
+	for _, ref := range refs {
+		id := chunk.ID{Doc: "lease", Ref: ref}
+		data, err := r.donor.tables.Chunks().Get(id)
+		r.must(err)
+		r.tables.Chunks().Put(&batch, id, data)
+	}
+	r.tables.Disk.Commit(batch)
+}
+
+func (r returning) words() string {
+	d := r.Get("lease")
+	r.Words(d, d.version)
+	r.settle()
+	if t, _ := r.Words(d, d.version); t != nil {
+		return t.Slice(t.Version(), 0, t.Len(t.Version()))
+	}
+	return "no text"
+}
+
+func (r returning) finishAndCompare() {
+	r.t.Helper()
+	if r.read("lease") != r.donor.read("lease") || r.conflicts("lease") != r.donor.conflicts("lease") {
+		r.t.Errorf("it lists %s, and its donor %s", r.conflicts("lease"), r.donor.conflicts("lease"))
+	}
+	if d := r.Get("lease"); d.early != nil || r.node.Used() != d.weight || r.node.jobs.Used() != 0 {
+		r.t.Errorf("%d bytes are counted for a text of %d, and %d for jobs", r.node.Used(), d.weight, r.node.jobs.Used())
+	}
+}
+
+func (r returning) copyDetails() {
+	r.copy(r.manifest.Chunks())
+	r.TextArrived("lease", r.manifest)
+}
+
+func TestAnEarlyTextMergesUntilTheWholeTakesItsPlace(t *testing.T) {
+	r := newReturning(t, 1<<30)
+	d := r.Get("lease")
+	if got := r.words(); got != r.donor.read("lease") {
+		t.Fatalf("before the details it reads %.20q", got)
+	}
+	if whole, _ := r.Text(d, mesh.Vector{}); whole != nil || r.HasAllTexts() || !r.AwaitsCopy(d, false) || r.AwaitsCopy(d, true) {
+		t.Error("it passes for the whole text")
+	}
+	r.merged, r.skipped = nil, nil
+	for n := 20; n < 40; n++ { // An edit comes in each cycle of the exchange.
+		if n == 25 {
+			r.copyDetails()
+		}
+		r.applyRival(n)
+		r.donor.applyRival(n)
+		r.MergeInline()
+		r.StartJobs()
+		r.jobs.Run(t)
+	}
+	r.finishAndCompare()
+	if len(r.merged) != 20 || !slices.IsSorted(r.merged) || len(r.skipped) > 0 {
+		t.Errorf("watchers heard of %v, and not of %v", r.merged, r.skipped)
+	}
+}
+
+func TestASettlementWaitsForTheWholeText(t *testing.T) {
+	for _, isLoaded := range []bool{false, true} {
+		r := newReturning(t, 1<<30)
+		if isLoaded {
+			r.words()
+		}
+		r.donor.read("lease")
+		whole := r.donor.Get("lease").text
+		c := slices.Collect(whole.Freeze().Conflicts(whole.Version(), 0))[0]
+		for _, site := range []*rig{r.rig, r.donor} {
+			e := site.edit("lease", "w:1", text.Patch{At: c.From, Delete: c.To - c.From, Insert: "price"})
+			e.Settles = &text.Settlement{ID: c.ID, From: c.From, To: c.To}
+			site.Apply(site.Get("lease"), e, nil, site)
+		}
+		if got := r.words(); got != "no text" {
+			t.Errorf("without the details it reads %.20q", got)
+		}
+		if got := r.readEarlier("lease"); !isLoaded && !strings.HasPrefix(got, "rent rent") {
+			t.Errorf("its text from before the snapshot reads %.20q", got)
+		}
+		r.copyDetails()
+		r.finishAndCompare()
+	}
+}
+
+func TestAnEarlyTextMakesRoomForTheWhole(t *testing.T) {
+	r := newReturning(t, 1<<30)
+	r.words()
+	r.node.limit = r.node.Used() * 3 / 2
+	r.copyDetails()
+	if r.settle(); r.Get("lease").HasEarlyText() {
+		t.Error("the early text stays")
+	}
+	r.finishAndCompare()
+}
