@@ -33,6 +33,10 @@ type block struct {
 	costs   wire.Writer
 	entries [][]byte // encoded, one for each edit that has one
 	bytes   int      // of those
+
+	// A sealed block has these in the place of its entries.
+	packed []byte   // its row of words
+	ids    []uint32 // the CRC of each one's ID
 }
 
 // span is what a block covers.
@@ -220,15 +224,34 @@ func (r rows) askFor(bytes int) error {
 
 func (r rows) of(letter byte) kv.Table { return append(slices.Clip(r.table), letter) }
 
-func (r rows) put(batch *kv.Batch, b *block, scratch *placer) {
-	words := make(wire.Writer, 0, b.bytes+4*len(b.entries))
-	for _, e := range b.entries {
-		words.Bytes(e)
+// seal is for a block that gets no more edits. It then takes a fraction of the memory.
+func (b *block) seal() {
+	if b.packed != nil {
+		return
 	}
+	words := make(wire.Writer, 0, b.bytes+4*len(b.entries))
+	b.ids = make([]uint32, 0, len(b.entries))
+	for i, e := range b.entries {
+		words.Bytes(e)
+		b.ids = append(b.ids, crc32.ChecksumIEEE(b.heading(i).id))
+	}
+	b.packed, b.entries = append([]byte{}, chunk.Pack(words)...), nil
+}
+
+func (b *block) unpack(row []byte) {
+	words := chunk.Unpack(row)
+	b.bytes = len(words)
+	for list := wire.NewReader(words); len(list.Rest()) > 0; {
+		b.entries = append(b.entries, list.Bytes())
+	}
+}
+
+func (r rows) put(batch *kv.Batch, b *block, scratch *placer) {
+	b.seal()
 	batch.Set(r.of(summaryRows).Key(b.position()), b.row(b.authors))
 	batch.Set(r.of(traceRows).Key(b.position()), b.row(b.trace))
 	batch.Set(r.of(placesRows).Key(b.position()), b.row(scratch.placesOf(b.trace)))
-	batch.Set(r.of(wordsRows).Key(b.position()), chunk.Pack(words))
+	batch.Set(r.of(wordsRows).Key(b.position()), b.packed)
 	if len(b.costs) > 0 {
 		batch.Set(r.of(costsRows).Key(b.position()), b.costs)
 	}
@@ -254,11 +277,8 @@ func (r rows) words(s span) (*block, error) {
 	if err != nil {
 		return nil, err
 	}
-	words := chunk.Unpack(row)
-	b := &block{span: s, bytes: len(words)}
-	for list := wire.NewReader(words); len(list.Rest()) > 0; {
-		b.entries = append(b.entries, list.Bytes())
-	}
+	b := &block{span: s}
+	b.unpack(row)
 	return b, nil
 }
 
@@ -299,6 +319,11 @@ func (b *block) entry(index int) *Entry {
 // copiesOf finds the block's last entry with an ID, and gives its number at its site together with those of its earlier copies.
 func (b *block) copiesOf(id string, s *steps) (copies mesh.Vector) {
 	sought := []byte(id)
+	if slices.Contains(b.ids, crc32.ChecksumIEEE(sought)) {
+		sealed := b
+		b = &block{span: b.span, trace: b.trace}
+		b.unpack(sealed.packed)
+	}
 	if !slices.ContainsFunc(b.entries, func(entry []byte) bool { return bytes.Contains(entry, sought) }) {
 		return copies
 	}

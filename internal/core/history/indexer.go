@@ -115,6 +115,7 @@ func (x *indexer) lastBlock() *block { return x.blocks[len(x.blocks)-1] }
 func (x *indexer) reached() mesh.Vector { return x.lastBlock().to }
 
 func (x *indexer) startBlock(from mesh.Vector) {
+	x.lastBlock().seal()
 	x.blocks = append(x.blocks, newBlock(from))
 	x.head.last = x.lastBlock().position()
 }
