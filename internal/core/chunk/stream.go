@@ -30,7 +30,7 @@ func (s Store) NewWriter(doc string, size int) *Writer {
 
 func (w *Writer) Write(data []byte) (int, error) { return w.write(data, false) }
 
-// WriteDetails is Write for bytes that are to share no chunk with the rest.
+// WriteDetails is Write for bytes that are to share no chunk with the rest. What is Put or kept next is of that kind too.
 func (w *Writer) WriteDetails(data []byte) error {
 	_, err := w.write(data, true)
 	return err
@@ -70,7 +70,7 @@ func (w *Writer) Keep(ref Ref) error {
 		return cmp.Or(err, ErrMissing)
 	}
 	err := w.cut()
-	w.refs = append(w.refs, ref)
+	w.list(ref)
 	return err
 }
 
@@ -78,9 +78,6 @@ func (w *Writer) Keep(ref Ref) error {
 func (w *Writer) cut() error {
 	if len(w.buffer) == 0 {
 		return nil
-	}
-	if w.inDetails {
-		w.details = append(w.details, uint32(len(w.refs)))
 	}
 	data := w.buffer
 	if w.buffer = data[:0]; w.batchBytes+len(data) < w.size {
@@ -92,11 +89,19 @@ func (w *Writer) cut() error {
 func (w *Writer) add(data []byte) error {
 	ref := RefOf(Image, data)
 	w.store.Put(&w.batch, ID{w.doc, ref}, data)
-	w.refs, w.batchBytes = append(w.refs, ref), w.batchBytes+len(data)
+	w.list(ref)
+	w.batchBytes += len(data)
 	if w.batchBytes < w.size {
 		return nil
 	}
 	return w.commit()
+}
+
+func (w *Writer) list(ref Ref) {
+	if w.inDetails {
+		w.details = append(w.details, uint32(len(w.refs)))
+	}
+	w.refs = append(w.refs, ref)
 }
 
 func (w *Writer) commit() error {

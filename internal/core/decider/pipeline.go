@@ -2,6 +2,7 @@ package decider
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"quillmesh.dev/quillmesh/internal/core/review"
@@ -67,7 +68,7 @@ func (p *Pipeline) Decide(d *text.Doc, usable func(base mesh.Vector) bool, limit
 	if p.lapsed == nil {
 		p.lapsed = review.RequestsMadeBy(d, p.inherited)
 	}
-	words := 0
+	words, made := 0, map[text.PinID]effect{} // They are in flight only once all are made: the text may fail to read its disk.
 	for _, r := range all {
 		_, answered := p.inFlight[r.ID]
 		if answered || p.holdsBack(r.ID) {
@@ -84,7 +85,7 @@ func (p *Pipeline) Decide(d *text.Doc, usable func(base mesh.Vector) bool, limit
 			p.putOff = true
 			continue
 		}
-		p.inFlight[r.ID] = f
+		made[r.ID] = f
 		busy.add(d, r, f)
 		decisions = append(decisions, decision)
 		words += r.Span.To - r.Span.From
@@ -93,6 +94,7 @@ func (p *Pipeline) Decide(d *text.Doc, usable func(base mesh.Vector) bool, limit
 			break
 		}
 	}
+	maps.Copy(p.inFlight, made)
 	return decisions, len(all)
 }
 

@@ -86,8 +86,8 @@ func (s *Set) remakeIfDue(d *Document) {
 			if err == nil && slices.Equal(d.manifest.Image, past.manifest.Image) {
 				d.manifest = d.manifest.withImage(made)
 				d.failure, s.saveWanted = nil, true
-				if d.text != nil && d.text.HasColdHistory() {
-					s.unload(d) // That lies in the image which has been replaced.
+				if d.text != nil && d.text.UsesLastImage() {
+					s.unload(d) // That has been replaced.
 				}
 			}
 			s.markDirty(d)

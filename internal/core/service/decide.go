@@ -144,7 +144,12 @@ func (s *Service) decideFor(doc string) {
 		}
 		return d.Admits(base) && !t.IsCold(base)
 	}
-	decisions, requests := p.Decide(t, usable, decisionsPerCycle)
+	var decisions []review.Decision
+	var requests int
+	if !s.state.Docs.Try(d, func() { decisions, requests = p.Decide(t, usable, decisionsPerCycle) }) {
+		s.noteRequests(doc)
+		return
+	}
 	if cold != nil { // They are decided again once it has been decoded.
 		for _, r := range decisions {
 			p.Withdraw(r.Request)

@@ -1,7 +1,6 @@
 package text
 
 import (
-	"bytes"
 	"maps"
 	"slices"
 
@@ -41,21 +40,18 @@ const (
 // The bits of colFootprintFlags, after a marker's.
 const flagOpens, flagCloses = 1 << markerFlags, 2 << markerFlags
 
-// pagesInPart keeps a part of excerpts to about half a megabyte.
+// pagesInPart says how many parts of excerpts there are. Each may have any number of pages.
 const pagesInPart = 24
 
-// conflictParts is a head, and then the excerpts, the patch records, the footprints and brackets of each group of leaves, and their scenes.
+// conflictParts follow a head and the old excerpts. They are the other excerpts, the patch records, the footprints and brackets of each group of leaves, and their scenes.
 // It leaves out the footprints that have no end, and those of blocks: see placeBlockFootprints.
 func (f *Frozen) conflictParts(groups [][]*leaf) (parts []partEncoder) {
 	t := &f.patches
-	parts = append(parts, func(w *columnWriter) []byte { return t.encodeHead(w, groups) })
-	pages := append(slices.Clone(t.excerpts.full), t.excerpts.last)
-	for n := 0; n < len(pages); n += pagesInPart {
-		encode := func(w *columnWriter) []byte { return encodeExcerptPages(w, pages[n:min(n+pagesInPart, len(pages))]) }
-		if n < pagesInDetails(len(pages)) {
-			encode = asDetails(encode)
-		}
-		parts = append(parts, encode)
+	old, oldParts := t.excerpts.old()
+	pages := append(slices.Clone(t.excerpts.full[len(old):]), t.excerpts.last)
+	for n := oldParts * pagesInPart; n <= len(t.excerpts.full); n += pagesInPart {
+		some := pages[:min(len(pages), pagesInPart)]
+		parts, pages = append(parts, func(w *columnWriter) []byte { return encodeExcerptPages(w, some) }), pages[len(some):]
 	}
 	for n := 0; n < t.records.count; n += recordsInPart {
 		parts = append(parts, func(w *columnWriter) []byte { return f.encodePatchRecords(w, n, min(n+recordsInPart, t.records.count)) })
@@ -132,9 +128,9 @@ func (d *Doc) decodePatches(r *imageReader, leaves []*leaf, finishNotes func(*wi
 		}
 		return p.end()
 	})
-	first := pagesInDetails(pages) * bit(r.isEarly)
+	first := partsOfOldExcerpts(pages) * pagesInPart * bit(r.isEarly)
 	for n := first; n < pages && r.err == nil; n += pagesInPart {
-		r.fail(t.excerpts.decodePages(wire.NewReader(r.bytes(nil)), n == first))
+		t.excerpts.decodePages(r, n == first)
 	}
 	if len(leaves) > 0 || t.excerpts.end() != t.first().plus(records) {
 		r.fail(wire.ErrMalformed)
@@ -156,6 +152,26 @@ func readNotes(r *wire.Reader) (patchID, patchNotes) {
 	return id, notes
 }
 
+// old gives the pages that an image has in its first parts of excerpts, and how many parts those are.
+func (l *excerpts) old() (pages []excerptPage, parts int) {
+	if parts = partsOfOldExcerpts(len(l.full) + 1); parts > 0 {
+		pages = l.full[:len(l.full)+1-newestPages]
+	}
+	return pages, parts
+}
+
+func (p *excerptPage) writeHead(w *wire.Writer, bodyBytes int) {
+	w.Uint(uint64(p.first))
+	w.Count(int(p.count))
+	w.Vector(p.upTo)
+	w.Count(bodyBytes)
+}
+
+func (p *excerptPage) write(w *wire.Writer, body []byte) {
+	p.writeHead(w, len(body))
+	*w = append(*w, body...)
+}
+
 // encodeExcerptPages leaves the last page as rows.
 func encodeExcerptPages(out *columnWriter, pages []excerptPage) []byte {
 	bodies := make([][]byte, len(pages))
@@ -167,10 +183,7 @@ func encodeExcerptPages(out *columnWriter, pages []excerptPage) []byte {
 	}
 	w := &out.columns[0]
 	for i, p := range pages {
-		w.Uint(uint64(p.first))
-		w.Count(int(p.count))
-		w.Vector(p.upTo)
-		w.Bytes(bodies[i])
+		p.write(w, bodies[i])
 	}
 	out.part = out.part[:0]
 	out.part.Bytes(*w)
@@ -178,19 +191,20 @@ func encodeExcerptPages(out *columnWriter, pages []excerptPage) []byte {
 	return out.part
 }
 
-// decodePages appends pages. The last one that it is given is the one that is not compressed.
-func (l *excerpts) decodePages(r *wire.Reader, isFirst bool) error {
-	for ; len(r.Rest()) > 0; isFirst = false {
-		page := excerptPage{first: patchID(r.Below(patchIDMask + 1)), count: int32(r.Below(maxPagePatches)), upTo: r.Vector(), rows: bytes.Clone(r.Bytes())}
-		if !isFirst && page.first != l.end() {
-			r.Fail()
+// decodePages appends the pages of a part. The last one that it is given is the one that is not compressed.
+func (l *excerpts) decodePages(r *imageReader, isFirst bool) {
+	size := r.uint()
+	for start := r.offset; r.offset-start != size && r.err == nil; isFirst = false {
+		first, count := r.uint(), r.uint()
+		page := excerptPage{first: patchID(first), count: int32(count), upTo: r.vector(), rows: r.bytes(nil)}
+		if first > patchIDMask || count >= maxPagePatches || r.offset-start > size || !isFirst && page.first != l.end() {
+			r.fail(wire.ErrMalformed)
 		}
 		if !isFirst {
 			l.full = append(l.full, l.last.fill(true))
 		}
 		l.last = page
 	}
-	return r.End()
 }
 
 func (f *Frozen) encodePatchRecords(out *columnWriter, from, to int) []byte {

@@ -444,5 +444,6 @@ func (d *Doc) buildTree(leaves []*leaf) {
 		whole.include(t)
 	}
 	whole.sort()
+	whole.spare = nil // It is as large as the history.
 	d.history = whole.history()
 }

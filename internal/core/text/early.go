@@ -49,11 +49,11 @@ func asDetails(encode partEncoder) partEncoder {
 	}
 }
 
-// pagesInDetails counts the first pages of excerpts, whose parts are details. The newest stay, since a retry reads those that came after its first copy.
-func pagesInDetails(pages int) int {
-	const newest = 4
-	return max(0, pages-newest) / pagesInPart * pagesInPart
-}
+// newestPages of excerpts are no details, since a retry reads those that came after its first copy.
+const newestPages = 8
+
+// partsOfOldExcerpts counts the first parts of excerpts, which are details.
+func partsOfOldExcerpts(pages int) int { return max(0, pages-newestPages) / pagesInPart }
 
 // partWithoutLastColumn reads a part whose last column has been left out, and puts an empty one in its place.
 func (r *imageReader) partWithoutLastColumn(buffer []byte, columns int) []byte {

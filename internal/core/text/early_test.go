@@ -16,25 +16,19 @@ import (
 // earlyShelf keeps all of an image but its details.
 type earlyShelf struct {
 	testDisk
-	details int
+	image bytes.Buffer
 }
 
-func (s *earlyShelf) WriteDetails(data []byte) error {
-	s.details += len(data)
-	return nil
-}
+func (s *earlyShelf) Write(data []byte) (int, error) { return s.image.Write(data) }
+func (s *earlyShelf) WriteDetails([]byte) error      { return nil }
 
 func earlyTextOf(t testing.TB, d *Doc) *Doc {
-	shelf, f := &earlyShelf{testDisk: testDisk{chunkBytes: math.MaxInt}}, d.Freeze()
+	shelf, f := &earlyShelf{testDisk: testDisk{chunkBytes: 400}}, d.Freeze()
 	defer f.Release()
 	if err := f.WriteToShelf(shelf, false); err != nil {
 		t.Fatal(err)
 	}
-	var image bytes.Buffer
-	for _, c := range shelf.image {
-		image.Write(must(c.Read()))
-	}
-	early, err := (&imageReader{in: bufio.NewReader(&image), isEarly: true}).decode(d.limits)
+	early, err := (&imageReader{in: bufio.NewReader(&shelf.image), isEarly: true}).decode(d.limits)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -77,7 +71,7 @@ func TestAnEarlyTextAgreesWithTheWhole(t *testing.T) {
 			case !reflect.DeepEqual(got, want):
 				t.Fatalf("seed %d: %+v gives %+v, want %+v", seed, e, got, want)
 			default:
-				merged, withoutExcerpts = merged+1, withoutExcerpts+bit(early.patches.excerpts.page(0).load().isLacking)
+				merged, withoutExcerpts = merged+1, withoutExcerpts+bit(early.patches.excerpts.page(0).peek().isLacking)
 				early.Settle(whole.Watermark())
 				early.Tidy()
 				for _, at := range []mesh.Vector{whole.Version(), e.Base} {

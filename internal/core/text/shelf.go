@@ -24,7 +24,7 @@ type Chunk interface {
 // Its chunks need not be readable until Close has returned.
 type Shelf interface {
 	io.WriteCloser
-	// WriteDetails is Write for bytes that DecodeEarly does without.
+	// WriteDetails is Write for bytes that DecodeEarly does without. Chunks that follow them are details too, until the next Write.
 	WriteDetails(data []byte) error
 	// ChunkBytes is the most that Put takes.
 	ChunkBytes() int
@@ -34,8 +34,8 @@ type Shelf interface {
 	Keep(Chunk) error
 }
 
-// ErrUnreadable is the cause of a panic, together with a Chunk's own error: a cold history is read by calls that have no error to return.
-var ErrUnreadable = errors.New("text: the cold history cannot be read")
+// ErrUnreadable is the cause of a panic, together with a Chunk's own error: a cold history and old excerpts are read by calls that have no error to return.
+var ErrUnreadable = errors.New("text: what it keeps on the disk cannot be read")
 
 // blob is bytes that never change, some of which may be only on a disk.
 type blob []*blobPart

@@ -37,6 +37,7 @@ type testDisk struct {
 	image      []Chunk
 	written    int          // bytes, of all its images
 	of         *coldHistory // whose image that is
+	doc        *Doc         // likewise
 }
 
 func (d *testDisk) ChunkBytes() int { return d.chunkBytes }
@@ -67,7 +68,7 @@ func (d *testDisk) Keep(c Chunk) error {
 }
 
 // save writes an image, and returns its bytes. It deletes the chunks of the last, as a document's owner does.
-// It spares those of another cold history, whose readers would get an error.
+// It spares those of another document or cold history, whose readers would get an error.
 func (d *testDisk) save(t testing.TB, doc *Doc) (image []byte) {
 	old, f, of := d.image, doc.Freeze(), doc.coldHistory
 	defer f.Release()
@@ -79,11 +80,11 @@ func (d *testDisk) save(t testing.TB, doc *Doc) (image []byte) {
 		t.Fatal(err)
 	}
 	for _, c := range old {
-		if d.of == of && !slices.Contains(d.image, c) {
+		if d.of == of && d.doc == doc && !slices.Contains(d.image, c) {
 			c.(*testChunk).deleted.Store(true)
 		}
 	}
-	d.of = of
+	d.of, d.doc = of, doc
 	for _, c := range d.image {
 		image = append(image, must(c.Read())...)
 	}
@@ -110,12 +111,43 @@ func TestATextWithShelvedDetailsAgreesWithModel(t *testing.T) {
 	})
 }
 
+// mostlyWhole is onlyWhenAsked for sites that seldom ask, so that their old excerpts are what they leave on their disks.
+const mostlyWhole = onlyWhenAsked + 2
+
+// The same law, for excerpts. The readers who began earlier are asked again at the end, when the chunks of their time have gone.
+func TestATextWithShelvedExcerptsAgreesWithModel(t *testing.T) {
+	runHistories(t, *seeds/2, func(s *limits) {
+		s.coldHistory, s.excerptPageBytes = coldLimits{minWindow: mostlyWhole, maxWeight: 1 << 20, maxLogWeight: 500 * s.leafSegments}, 1
+	})
+}
+
+func TestOldExcerptsLeaveMemoryAndAreWrittenOnce(t *testing.T) {
+	t.Parallel()
+	d, disk := New(), testDisk{chunkBytes: 32 << 10}
+	d.StayWhole(true)
+	random := rand.New(rand.NewPCG(1, 0))
+	for range 8000 {
+		write(d, Patch{Insert: fmt.Sprint(random.Uint64(), random.Uint64(), random.Uint64())})
+	}
+	first := disk.save(t, d)
+	held, all := 0, 0
+	for _, page := range d.patches.excerpts.full {
+		held, all = held+len(page.peek().data), all+len(page.load().data)
+	}
+	if second := disk.save(t, d); !bytes.Equal(second, first) || !bytes.Equal(first, d.Freeze().Encode()) {
+		t.Error("its images differ")
+	}
+	if kept := 2*len(first) - disk.written; held > all/3 || kept < all-held {
+		t.Errorf("of %d bytes of excerpts, %d are in memory, and the second image kept %d", all, held, kept)
+	}
+}
+
 func (w *world) shelve(s mesh.Site) {
 	d, disk, random := w.sites[s].doc, &w.disks[s], w.shelfRand
 	if w.limits.coldHistory.minWindow == withDetails && random.IntN(2) == 0 {
 		d.ShelveDetails()
 	}
-	if random.IntN(3) == 0 {
+	if random.IntN(3+200*bit(w.limits.coldHistory.minWindow == mostlyWhole)) == 0 {
 		d.KeepInMemoryFrom(w.held[len(w.held)-1-random.IntN(min(len(w.held), 1<<random.IntN(6)))].Join(d.Watermark()))
 	}
 	if random.IntN(4) > 0 {
@@ -140,7 +172,7 @@ func (w *world) shelve(s mesh.Site) {
 		if a := loaded.coldHistory; a != nil && a.snapshot.image.heldBytes()+a.log.packed.heldBytes() > 0 {
 			w.Fatal("a loaded document has its cold history in memory")
 		}
-		w.sites[s].doc, disk.of = loaded, loaded.coldHistory
+		w.sites[s].doc, disk.of, disk.doc = loaded, loaded.coldHistory, loaded
 	}
 }
 
