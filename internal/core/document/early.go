@@ -10,8 +10,9 @@ import (
 // A large text is copied in two steps, with the details of its conflicts last. Between them an early text takes edits, and serves readers of its words.
 // Whoever needs more is treated as if there were no text yet. Nothing of this is saved or told to another site: the gap stays open until every chunk is here.
 //
-// Each text is loaded aside, while the one before it still serves, and then merges the few edits that came meanwhile in that one's place.
-// So an early text that cannot be loaded costs nothing, and the edits hardly stop for the whole one.
+// It never takes the place of a text from before the snapshot, which could still list its conflicts if the site were cut off again.
+//
+// The whole text is loaded aside, while the early one still serves, and then merges the few edits that came meanwhile. So the edits hardly stop for it.
 
 // early is kept from the first step until the whole text is loaded.
 type early struct {
@@ -48,7 +49,7 @@ func (s *Set) advanceEarly(d *Document) bool {
 			s.takeOver(d)
 			return true
 		}
-	case !d.lacksText() || !d.IsResident() && (d.wanted || len(d.queue) > 0):
+	case !d.lacksText() || s.AwaitsCopy(d, true) && (d.wanted || len(d.queue) > 0):
 		return !s.loadAside(d)
 	}
 	return false
@@ -91,10 +92,6 @@ func (s *Set) takeOver(d *Document) {
 	if t == nil || l.isEarly != a.load.isEarly || !slices.Equal(l.manifest.Image, a.load.manifest.Image) {
 		s.dropEarly(d)
 		return
-	}
-	if s.forgetStored(d.name); d.earlier != nil {
-		s.dropEarlier(d)
-		s.skipQueue(d)
 	}
 	s.node.release(&a.standIn)
 	d.text, d.untidy, d.weight, d.early.next = nil, false, t.Weight(), nil

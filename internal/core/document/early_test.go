@@ -20,8 +20,8 @@ type returning struct {
 	manifest Manifest
 }
 
-func newReturning(t *testing.T, memory int) returning {
-	r := returning{rig: newRig(t, memory), donor: newRig(t, 1<<30)}
+func newReturning(t *testing.T, keptRunning bool) returning {
+	r := returning{rig: newRig(t, 1<<30), donor: newRig(t, 1<<30)}
 	r.rig.apply("lease", "w:0", text.Patch{Insert: strings.Repeat("rent ", 2000)})
 	r.donor.apply("lease", "w:0", text.Patch{Insert: strings.Repeat("rent ", 2000)})
 	r.read("lease")
@@ -38,8 +38,9 @@ func newReturning(t *testing.T, memory int) returning {
 	r.must(adoption.AddTo(&batch))
 	r.tables.Disk.Commit(batch)
 	old := r.Set
-	r.restart()
-	r.Inherit(old)
+	if r.restart(); keptRunning {
+		r.Inherit(old)
+	}
 	r.copy(r.manifest.EarlyChunks())
 	r.EarlyTextArrived("lease", r.manifest)
 	return r
@@ -89,7 +90,7 @@ func (r returning) copyDetails() {
 }
 
 func TestAnEarlyTextMergesUntilTheWholeTakesItsPlace(t *testing.T) {
-	r := newReturning(t, 1<<30)
+	r := newReturning(t, false)
 	d := r.Get("lease")
 	if got := r.words(); got != r.donor.read("lease") {
 		t.Fatalf("before the details it reads %.20q", got)
@@ -116,7 +117,7 @@ func TestAnEarlyTextMergesUntilTheWholeTakesItsPlace(t *testing.T) {
 
 func TestASettlementWaitsForTheWholeText(t *testing.T) {
 	for _, isLoaded := range []bool{false, true} {
-		r := newReturning(t, 1<<30)
+		r := newReturning(t, false)
 		if isLoaded {
 			r.words()
 		}
@@ -131,16 +132,22 @@ func TestASettlementWaitsForTheWholeText(t *testing.T) {
 		if got := r.words(); got != "no text" {
 			t.Errorf("without the details it reads %.20q", got)
 		}
-		if got := r.readEarlier("lease"); !isLoaded && !strings.HasPrefix(got, "rent rent") {
-			t.Errorf("its text from before the snapshot reads %.20q", got)
-		}
 		r.copyDetails()
 		r.finishAndCompare()
 	}
 }
 
+func TestATextFromBeforeTheSnapshotIsNotGivenUpForAnEarlyOne(t *testing.T) {
+	r := newReturning(t, true)
+	if now, before := r.words(), r.readEarlier("lease"); now != "no text" || !strings.HasPrefix(before, "rent rent") {
+		t.Errorf("it has the texts %.20q and %.20q", now, before)
+	}
+	r.copyDetails()
+	r.finishAndCompare()
+}
+
 func TestAnEarlyTextMakesRoomForTheWhole(t *testing.T) {
-	r := newReturning(t, 1<<30)
+	r := newReturning(t, false)
 	r.words()
 	r.node.limit = r.node.Used() * 3 / 2
 	r.copyDetails()

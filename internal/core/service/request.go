@@ -116,8 +116,8 @@ type Read struct {
 	Checked bool
 	// Plain says that the words themselves are wanted, which may never be older than some that were borrowed.
 	Plain bool
-	// OnlyWords says that the reader asks nothing about conflicts but where they lie, so that an early text will do: see text.DecodeEarly.
-	OnlyWords bool
+	// Whole waits for the whole text, as Conflicts does. Any other reader may get an early one: see text.DecodeEarly.
+	Whole bool
 	// OrBorrow gives ErrSuperseded in the place of a wait for a large text to be copied: see Borrow.
 	OrBorrow bool
 	Waited   time.Duration // for the text, before this request

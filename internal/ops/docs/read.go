@@ -34,8 +34,6 @@ type Read struct {
 	MarkNames bool // in those passages: see review.FromFile
 }
 
-func (r Read) needsOnlyWords() bool { return !r.MarkNames }
-
 // Range is the code points in [From, To), clamped to the text.
 type Range struct{ From, To int }
 
@@ -67,7 +65,7 @@ func (o *Ops) ReadHere(ctx context.Context, read Read) (Text, error) {
 	// A read that waits holds a client's connection, and makes it dial another; some other site can answer now.
 	began := time.Now()
 	ask := func(orBorrow bool) (loop.Answer, error) {
-		return o.node.Ask(ctx, mesh.ShardOf(read.Doc), &replica.Read{Doc: read.Doc, After: read.After, At: read.At, Fresh: read.Fresh, Brief: true, Plain: read.At == "", OnlyWords: read.needsOnlyWords(), OrBorrow: orBorrow, Waited: time.Since(began)})
+		return o.node.Ask(ctx, mesh.ShardOf(read.Doc), &replica.Read{Doc: read.Doc, After: read.After, At: read.At, Fresh: read.Fresh, Brief: true, Plain: read.At == "", OrBorrow: orBorrow, Waited: time.Since(began)})
 	}
 	a, err := ask(read.At == "" && !read.Passages && node.MayBorrow(ctx))
 	if err == service.ErrSuperseded {

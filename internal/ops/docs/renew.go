@@ -67,7 +67,7 @@ type changes struct {
 }
 
 func (o *Ops) changesHere(ctx context.Context, q changesAfter) (changes, error) {
-	a, err := o.node.Ask(ctx, mesh.ShardOf(q.Doc), &replica.Read{Doc: q.Doc, Since: q.After, Brief: true, Plain: true, OnlyWords: true, OrBorrow: node.MayBorrow(ctx)})
+	a, err := o.node.Ask(ctx, mesh.ShardOf(q.Doc), &replica.Read{Doc: q.Doc, Since: q.After, Brief: true, Plain: true, OrBorrow: node.MayBorrow(ctx)})
 	if err == service.ErrSuperseded {
 		return changes{}, problem.New(problem.VersionTooOld, "a borrowed text has no older versions: read the whole")
 	}

@@ -44,7 +44,7 @@ func (ts *texts) whole(ctx context.Context, o *Ops, doc string, a loop.Answer) (
 		}
 		if !r.includes(a.Reading) {
 			// Others wait too, and only the newest version is sure to suit them all.
-			a, err = o.node.Ask(ctx, mesh.ShardOf(doc), &replica.Read{Doc: doc, After: a.Version, OnlyWords: true})
+			a, err = o.node.Ask(ctx, mesh.ShardOf(doc), &replica.Read{Doc: doc, After: a.Version})
 			a.FreshAt = max(a.FreshAt, freshAt)
 			if err == nil {
 				defer a.Reading.Text.Release()

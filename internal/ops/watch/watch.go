@@ -240,7 +240,7 @@ func (o *Ops) newestHere(ctx context.Context, q newest) (position, error) {
 
 // bridgeHere makes a difference, or a reset if there is no since or it is too old.
 func (o *Ops) bridgeHere(ctx context.Context, b bridge) (e event, err error) {
-	a, err := o.node.Ask(ctx, mesh.ShardOf(b.Doc), &replica.Read{Doc: b.Doc, At: b.To, Since: b.Since, OnlyWords: true})
+	a, err := o.node.Ask(ctx, mesh.ShardOf(b.Doc), &replica.Read{Doc: b.Doc, At: b.To, Since: b.Since})
 	if unusable(err) && b.Since != "" {
 		return o.bridgeHere(ctx, bridge{b.Doc, "", b.To})
 	} else if err != nil {
@@ -273,7 +273,7 @@ func (o *Ops) eventFor(b bridge, view *replica.Reading) (event, error) {
 }
 
 func (o *Ops) excerptHere(ctx context.Context, q excerptOf) (e excerpt, err error) {
-	a, err := o.node.Ask(ctx, mesh.ShardOf(q.Doc), &replica.Read{Doc: q.Doc, At: q.To, Since: q.Since, OnlyWords: true})
+	a, err := o.node.Ask(ctx, mesh.ShardOf(q.Doc), &replica.Read{Doc: q.Doc, At: q.To, Since: q.Since})
 	if err != nil {
 		return e, err
 	}
