@@ -1,6 +1,6 @@
 # Conflicts' details on the disk, and the text before them
 
-Status: built for many documents in a short memory. **For one large document it is open, and both targets are missed.**
+Status: built for many documents in a short memory. For one large document, [old excerpts are on the disk and the text is sent first](early-texts.md). **Both targets are still missed.**
 
 ## Many documents
 
@@ -26,6 +26,8 @@ A document that is idle keeps its text twice on the disk: in the snapshot, and b
 | Fold all conflicts as crowded, for good | It loses their wordings. |
 
 ## One large document
+
+This is the reasoning from before [early texts](early-texts.md).
 
 The same design does not suit Peak. Each edit would be merged twice, a snapshot would hold a second whole text every 20 s, and a text with a cold history is not merged in parallel. So the peak of the heap would rise. That is reasoned, and was not run.
 

@@ -428,6 +428,7 @@ That is sent ahead of its entry, and a replica takes the entry into its log only
 
 A **checkpoint** is the records and the rest of the applied state. A **snapshot** is a donor's checkpoint, and its log beyond the stable entries. It holds no chunks, so it leaves a **gap** in each document that it changes.
 The receiver pulls what it lacks: the texts that clients are waiting for, then the other texts, then the history and the ledger. The donor's link sends them in that order, behind entries and snapshots, and [only as fast as the line has room](paced-copies.md). Among texts, the most edited of the whole node has most of the link, and is loaded first. Meanwhile it asks another site about any old ID that it needs.
+A large text's details of conflicts come last, and an [early text](early-texts.md) may serve meanwhile. No rule below counts that as a text.
 A node keeps about 6 MB of logs for a site that is away, so after a long absence most shards need a snapshot.
 
 A small message is lost with its connection, and a large one is not. So a request for a snapshot or for chunks is repeated as soon as its link is replaced, and the donor ignores that if a large answer is on its way.

@@ -36,6 +36,7 @@ var errNeedsReplay = errors.New("the text no longer has the base of the next edi
 func (s *source) lookBack(reached mesh.Vector, e *document.Edit, target mesh.Vector) (*text.Hindsight, error) {
 	if s.live != nil && e.OldestBase().Includes(s.live.Watermark()) {
 		if s.thawed == nil {
+			s.live.DropConflicts()
 			s.thawed = s.live.Thaw()
 		}
 		return s.lookBackIn(s.thawed, reached)

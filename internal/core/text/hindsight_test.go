@@ -116,3 +116,23 @@ func (w *world) checkPlaces(h *Hindsight, oracle *Doc, base mesh.Vector) {
 		}
 	}
 }
+
+func TestAFrozenThatDropsItsConflictsKeepsNoFootprintsAndSparesItsDoc(t *testing.T) {
+	d := New()
+	write(d, Patch{Insert: "rent"})
+	base := d.Version()
+	for i, name := range []string{"ann", "bob"} {
+		d.Apply(&Edit{Base: base, Key: uint64(7 + i), Author: Author{Name: name}, Patches: []Patch{{Delete: 4, Insert: name}}})
+	}
+	f := d.Freeze()
+	f.DropConflicts()
+	for l := range f.leaves() {
+		if !l.footprints.isEmpty() {
+			t.Error("a leaf has footprints")
+		}
+	}
+	thawed, err := Decode(f.Thaw().Freeze().Encode())
+	if err != nil || thawed.Slice(base, 0, 9) != "rent" || d.Freeze().CountConflicts(d.Version(), 9) != 1 {
+		t.Errorf("it has lost its words, or its Doc the conflict: %v", err)
+	}
+}
