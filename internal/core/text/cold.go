@@ -199,7 +199,9 @@ func (d *Doc) restoreAll() {
 	if d.isWhole() {
 		return
 	}
+	volumes := d.patches.volumes // Earlier readers may still need them.
 	*d = *a.restore(d.version, d.limits, d.stopped)
+	d.patches.volumes = volumes
 	d.whole, d.part, d.sweep.purge = layout{}, layout{}, nil
 	d.coldHistory, d.longestWindow = a, d.Window()
 }
