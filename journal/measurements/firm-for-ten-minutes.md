@@ -76,3 +76,13 @@ f26840b71, at 20,000 edits/s in 10,000 documents. All twelve were ready 1.1 to 3
 Eight of the nine nevertheless exited 1, because the ledger's sum grew while they read it: the ninth was still sending. That one checked last, and found the three ledgers and the pool equal.
 It was late by the load's own fault. During the outage one node's sender had taken all the connections, and the queues of the others were then served by the few that they had, at 40 edits a second.
 A queue now takes connections as they come free, and the machines wait for each other before they read the ledger. We did not repeat the run.
+
+## The third run
+
+**The questions.** In the second run a lost machine cost its site seconds, for 40 to 70 s. The causes are [mended](../decisions/warming-in-turns.md) at 6,000 edits/s on one machine, which cannot carry more.
+
+1. What do a power cut and a freeze cost now, at 50,000 edits/s? The aim is that no edit or watcher waits over 1 s, and that nothing is refused elsewhere.
+2. Do the [early handoffs for slow disks](../decisions/slow-disks.md) cause needless moves?
+3. Is nothing lost when every machine loses its power at once? The pause between syncs has changed, and the last such run ended in the load's own failure.
+
+**The smallest cluster** is the same as before: the load needs the twelve nodes, and its descriptors need nine load machines.
