@@ -28,6 +28,7 @@ type capModel struct {
 	days      [mesh.Sites]Day
 	heard     [mesh.Sites]int // How many changes each site has.
 	stalls    bool
+	deaf      *Address     // It gets no notes about caps.
 	upgraded  mesh.SiteSet // The sites that write format 13, beside those that have heard of a cap.
 	changes   []Cap
 	net, late []Ask
@@ -218,7 +219,11 @@ func (m *capModel) allAsWritten(site mesh.Site, requests []Request) (written []R
 	return written
 }
 
-func (m *capModel) deliver(ask Ask) { m.shards[ask.To.Shard].replicas[ask.To.Site].Asked(m.now, ask) }
+func (m *capModel) deliver(ask Ask) {
+	if m.deaf == nil || *m.deaf != ask.To || !ask.IsAboutCaps() {
+		m.shards[ask.To.Shard].replicas[ask.To.Site].Asked(m.now, ask)
+	}
+}
 
 func (m *capModel) post(at Address, to mesh.Site) {
 	report, _ := m.shards[at.Shard].replicas[at.Site].Report()
@@ -310,31 +315,39 @@ func (m *capModel) changeCap(site mesh.Site) {
 // settle runs the members with no faults, until no request waits.
 func (m *capModel) settle(members mesh.SiteSet) (refused int) {
 	for i, waits := 0, true; waits || i < 8; i++ {
-		if waits = false; i == 200 {
+		if i == 200 {
 			m.failure = cmp.Or(m.failure, fmt.Errorf("requests wait for ever"))
 			return 0
 		}
-		m.now = m.now.Add(100 * time.Millisecond)
-		for shard := range mesh.Shard(capShards) {
-			s := &m.shards[shard]
-			for site := range members.All() {
-				m.apply(s, site, math.MaxInt)
-				refused += m.serve(Address{shard, site})
-				for len(s.replicas[site].tail) > 0 {
-					m.commit(s, site)
-				}
-				for to := range members.All() {
-					m.post(Address{shard, site}, to)
-				}
-				waits = waits || len(s.replicas[site].waiting) > 0
-			}
-		}
-		for _, ask := range m.net {
-			m.deliver(ask)
-		}
-		m.net = nil
+		var more int
+		more, waits = m.beat(members)
+		refused += more
 	}
 	return refused
+}
+
+// beat gives each member one turn, and delivers all that was sent.
+func (m *capModel) beat(members mesh.SiteSet) (refused int, waits bool) {
+	m.now = m.now.Add(100 * time.Millisecond)
+	for shard := range mesh.Shard(capShards) {
+		s := &m.shards[shard]
+		for site := range members.All() {
+			m.apply(s, site, math.MaxInt)
+			refused += m.serve(Address{shard, site})
+			for len(s.replicas[site].tail) > 0 {
+				m.commit(s, site)
+			}
+			for to := range members.All() {
+				m.post(Address{shard, site}, to)
+			}
+			waits = waits || len(s.replicas[site].waiting) > 0
+		}
+	}
+	for _, ask := range m.net {
+		m.deliver(ask)
+	}
+	m.net = nil
+	return refused, waits
 }
 
 // drain heals all but one site, and has one account spend whatever the caps have left.

@@ -1,7 +1,6 @@
 package text
 
 import (
-	"bytes"
 	"maps"
 	"slices"
 
@@ -41,16 +40,18 @@ const (
 // The bits of colFootprintFlags, after a marker's.
 const flagOpens, flagCloses = 1 << markerFlags, 2 << markerFlags
 
-// pagesInPart keeps a part of excerpts to about half a megabyte.
+// pagesInPart says how many parts of excerpts there are. Each may have any number of pages.
 const pagesInPart = 24
 
-// conflictParts is a head, and then the excerpts, the patch records, the footprints and brackets of each group of leaves, and their scenes.
+// conflictParts follow a head and the old excerpts. They are the other excerpts, the patch records, the footprints and brackets of each group of leaves, and their scenes.
 // It leaves out the footprints that have no end, and those of blocks: see placeBlockFootprints.
 func (f *Frozen) conflictParts(groups [][]*leaf) (parts []partEncoder) {
 	t := &f.patches
-	parts = append(parts, func(w *columnWriter) []byte { return t.encodeHead(w, groups) })
-	for pages := range slices.Chunk(append(slices.Clone(t.excerpts.full), t.excerpts.last), pagesInPart) {
-		parts = append(parts, func(w *columnWriter) []byte { return encodeExcerptPages(w, pages) })
+	old, oldParts := t.excerpts.old()
+	pages := append(slices.Clone(t.excerpts.full[len(old):]), t.excerpts.last)
+	for n := oldParts * pagesInPart; n <= len(t.excerpts.full); n += pagesInPart {
+		some := pages[:min(len(pages), pagesInPart)]
+		parts, pages = append(parts, func(w *columnWriter) []byte { return encodeExcerptPages(w, some) }), pages[len(some):]
 	}
 	for n := 0; n < t.records.count; n += recordsInPart {
 		parts = append(parts, func(w *columnWriter) []byte { return f.encodePatchRecords(w, n, min(n+recordsInPart, t.records.count)) })
@@ -58,14 +59,24 @@ func (f *Frozen) conflictParts(groups [][]*leaf) (parts []partEncoder) {
 	for _, leaves := range groups {
 		parts = append(parts, func(w *columnWriter) []byte { return encodeFootprints(w, leaves, t.first()) })
 	}
-	return append(parts, sceneParts(groups)...)
+	for _, scenes := range sceneParts(groups) {
+		parts = append(parts, asDetails(scenes))
+	}
+	return parts
 }
 
 // decodeConflicts reads what conflictParts wrote.
 func (d *Doc) decodeConflicts(r *imageReader, leaves []*leaf) {
 	groups := d.decodePatches(r, leaves, readRestOfNotes, patchColumns, d.decodePatchRecords)
-	r.decodeParts(uint64(len(groups)), footprintColumns, func(i int, p part) error { return d.decodeFootprints(p, groups[i]) })
-	decodeScenes(r, groups)
+	read := r.bytes
+	if r.isEarly && r.err == nil {
+		d.standInForExcerpts()
+		read = func(buffer []byte) []byte { return r.partWithoutLastColumn(buffer, footprintColumns) }
+	}
+	r.decodePartsBy(read, uint64(len(groups)), footprintColumns, func(i int, p part) error { return d.decodeFootprints(p, groups[i]) })
+	if !r.isEarly {
+		decodeScenes(r, groups)
+	}
 }
 
 func (t *patchTable) encodeHead(out *columnWriter, groups [][]*leaf) []byte {
@@ -117,8 +128,9 @@ func (d *Doc) decodePatches(r *imageReader, leaves []*leaf, finishNotes func(*wi
 		}
 		return p.end()
 	})
-	for n := 0; n < pages && r.err == nil; n += pagesInPart {
-		r.fail(t.excerpts.decodePages(wire.NewReader(r.bytes(nil)), n == 0))
+	first := partsOfOldExcerpts(pages) * pagesInPart * bit(r.isEarly)
+	for n := first; n < pages && r.err == nil; n += pagesInPart {
+		t.excerpts.decodePages(r, n == first)
 	}
 	if len(leaves) > 0 || t.excerpts.end() != t.first().plus(records) {
 		r.fail(wire.ErrMalformed)
@@ -140,6 +152,26 @@ func readNotes(r *wire.Reader) (patchID, patchNotes) {
 	return id, notes
 }
 
+// old gives the pages that an image has in its first parts of excerpts, and how many parts those are.
+func (l *excerpts) old() (pages []excerptPage, parts int) {
+	if parts = partsOfOldExcerpts(len(l.full) + 1); parts > 0 {
+		pages = l.full[:len(l.full)+1-newestPages]
+	}
+	return pages, parts
+}
+
+func (p *excerptPage) writeHead(w *wire.Writer, bodyBytes int) {
+	w.Uint(uint64(p.first))
+	w.Count(int(p.count))
+	w.Vector(p.upTo)
+	w.Count(bodyBytes)
+}
+
+func (p *excerptPage) write(w *wire.Writer, body []byte) {
+	p.writeHead(w, len(body))
+	*w = append(*w, body...)
+}
+
 // encodeExcerptPages leaves the last page as rows.
 func encodeExcerptPages(out *columnWriter, pages []excerptPage) []byte {
 	bodies := make([][]byte, len(pages))
@@ -151,10 +183,7 @@ func encodeExcerptPages(out *columnWriter, pages []excerptPage) []byte {
 	}
 	w := &out.columns[0]
 	for i, p := range pages {
-		w.Uint(uint64(p.first))
-		w.Count(int(p.count))
-		w.Vector(p.upTo)
-		w.Bytes(bodies[i])
+		p.write(w, bodies[i])
 	}
 	out.part = out.part[:0]
 	out.part.Bytes(*w)
@@ -162,19 +191,20 @@ func encodeExcerptPages(out *columnWriter, pages []excerptPage) []byte {
 	return out.part
 }
 
-// decodePages appends pages. The last one that it is given is the one that is not compressed.
-func (l *excerpts) decodePages(r *wire.Reader, isFirst bool) error {
-	for ; len(r.Rest()) > 0; isFirst = false {
-		page := excerptPage{first: patchID(r.Below(patchIDMask + 1)), count: int32(r.Below(maxPagePatches)), upTo: r.Vector(), rows: bytes.Clone(r.Bytes())}
-		if !isFirst && page.first != l.end() {
-			r.Fail()
+// decodePages appends the pages of a part. The last one that it is given is the one that is not compressed.
+func (l *excerpts) decodePages(r *imageReader, isFirst bool) {
+	size := r.uint()
+	for start := r.offset; r.offset-start != size && r.err == nil; isFirst = false {
+		first, count := r.uint(), r.uint()
+		page := excerptPage{first: patchID(first), count: int32(count), upTo: r.vector(), rows: r.bytes(nil)}
+		if first > patchIDMask || count >= maxPagePatches || r.offset-start > size || !isFirst && page.first != l.end() {
+			r.fail(wire.ErrMalformed)
 		}
 		if !isFirst {
 			l.full = append(l.full, l.last.fill(true))
 		}
 		l.last = page
 	}
-	return r.End()
 }
 
 func (f *Frozen) encodePatchRecords(out *columnWriter, from, to int) []byte {
@@ -290,7 +320,9 @@ func encodeFootprints(out *columnWriter, leaves []*leaf, first patchID) []byte {
 			c[colRivals].Text(b.rivals)
 		}
 	}
-	return out.pack(colRivals, 1)
+	part := out.pack(colRivals, 1)
+	out.detailBytes = out.lastColumnBytes
+	return part
 }
 
 func (d *Doc) decodeFootprints(p part, leaves []*leaf) error {
@@ -306,6 +338,10 @@ func (d *Doc) decodeFootprints(p part, leaves []*leaf) error {
 		return m
 	}
 	readCount := func() int { return int(p[colFootprintCounts].Below(uint64(len(p[colFootprintPatches].Rest()) + 1))) }
+	rivals := p[colRivals]
+	if d.isEarly {
+		rivals = nil
+	}
 	for _, l := range leaves {
 		l.footprints.spread = make([]footprint, readCount())
 		last := d.patches.first()
@@ -324,7 +360,7 @@ func (d *Doc) decodeFootprints(p part, leaves []*leaf) error {
 			}
 			l.footprints.piles = append(l.footprints.piles, pile)
 		}
-		if l.readBrackets(p[colBrackets], p[colRivals]); p.failed() {
+		if l.readBrackets(p[colBrackets], rivals); p.failed() {
 			break
 		}
 	}
@@ -351,11 +387,14 @@ func (b *bracket) write(w *wire.Writer) {
 	}
 }
 
-// readBrackets must follow the leaf's footprints.
+// readBrackets must follow the leaf's footprints. An early text has no rivals.
 func (l *leaf) readBrackets(r, rivals *wire.Reader) {
 	l.brackets = make([]bracket, r.Count())
 	for i := range l.brackets {
-		l.brackets[i] = bracket{slot: readSlot(r, startSlot, l.lastSlot()), depth: unzigzag(r.Below(1 << 32)), rivals: rivals.Text()}
+		l.brackets[i] = bracket{slot: readSlot(r, startSlot, l.lastSlot()), depth: unzigzag(r.Below(1 << 32))}
+		if rivals != nil {
+			l.brackets[i].rivals = rivals.Text()
+		}
 		if r.Bool() {
 			l.brackets[i].when = &condition{firsts(r.Vector()), firsts(r.Vector())}
 		}
