@@ -51,7 +51,7 @@ Played five times over, 8 and 32 compacted 6,411 and 1,900 MB, in 76 and 45 s. T
 - A lower level of 64 MB compacted 4,473 MB for 6,411. Beside a deep level 0, one of 128 MB lost: 2,075 for 1,900.
 - **Wrong guess:** `write` was a fifth of the CPU, at a call for each block. [Gathering 128 KB](grows-with-changes-table-writes.patch) gained nothing: 23.6 s for 23.0.
 
-**Not yet in the product: the longer logs take the checkpoints** ([the patch](grows-with-changes-longer-logs.patch)). It moves the simulator's seeds, whose run had not ended in time.
+**Not yet in the product: the longer logs take the checkpoints** ([the patch](grows-with-changes-longer-logs.patch)). It moves the simulator's seeds, and that run did not end in time. Seed 9 of `TestListingsAndFollowers` had by then stopped a site with `ErrErasedAhead`, which we have not traced.
 A node's logs may have 8 MB together. Beyond that, a shard takes a checkpoint if it has a sixty-fourth of them, even on a node with sixteen shards.
 And the budget hears of a checkpoint only a tick later, so others take one for the same excess. With the patch it hears at once, and a shard needs the mean of the node's logs.
 In the test's model of sixteen shards, the mean by itself makes a checkpoint free 932 KB for 662. With 64 shards only the other change counts.
