@@ -42,6 +42,9 @@ These are from sampled profiles. So 80 MB is beyond reach during a flood's windo
 
 The image's layout is the same. Its first part of excerpts now has all the old pages, and the next few are empty, which every build reads.
 
+**What it costs Peak is not settled.** In two alternate pairs of 36 s on the aged store, a node took 0.64 and 0.56 cores, for 0.63 and 0.62 before. Its live heap was 86 to 125 MB, for 101 to 125.
+But p99 was 98 and 258 ms above the floor, for 52 and 50. The machine was crowded, and other changes came in between. Reading excerpts back did not show in a profile. An image now has about 80 chunks for 30, and the short ones go through Pebble: look there first.
+
 ## What every byte of a return is
 
 | MB, aged | | |

@@ -80,8 +80,12 @@ func (w *Writer) cut() error {
 		return nil
 	}
 	data := w.buffer
-	if w.buffer = data[:0]; w.batchBytes+len(data) < w.size {
-		data = slices.Clone(data) // The batch will keep it.
+	switch w.buffer = data[:0]; {
+	case w.batchBytes+len(data) >= w.size: // It is committed at once.
+	case 2*len(data) < cap(data):
+		data = slices.Clone(data)
+	default:
+		w.buffer = nil // The batch keeps it.
 	}
 	return w.add(data)
 }
