@@ -191,9 +191,26 @@ func (m *Machine) mayBeCommitted(next *View) mesh.Vector {
 	fork, left := next.leaves(own.Timeline)
 	judged := own.Timeline == next.Timeline || left && own.Ballot.Less(fork.Base)
 	if restarted := m.state.Installed.IsZero() && m.state.DiskInstalled == own.Ballot; restarted && !judged && !m.mayHaveBegunTimeline() {
+		if !left && m.wasPassedBy(next) {
+			return own.Start.Join(m.config.Logs.Committed()) // What the view began with may have been acknowledged before it.
+		}
 		return m.config.Logs.Held()
 	}
 	return m.config.Logs.Committed()
+}
+
+// wasPassedBy reports whether both other sites show that they never installed this disk's view, so that nothing was committed in it.
+// It is for a later view whose history has never been on this disk's timeline. Only the incarnations that promised a view can install it,
+// and those that it registered have gone on in that history instead. A site that has been registered anew may be on an old copy, and proves nothing.
+func (m *Machine) wasPassedBy(next *View) bool {
+	passedBy := func(site mesh.Site) bool {
+		s, own := &m.others[site].state, m.current.Ballot
+		registered := s.Registrations[site]
+		hasGoneOn := s.DiskInstalled == s.View || s.Incarnation == registered.Incarnation && s.Installed.IsZero()
+		return registered.Since == own && own.Less(s.View) && s.Timeline == next.Timeline && hasGoneOn
+	}
+	first := m.otherSites().First()
+	return passedBy(first) && passedBy(mesh.Third(m.config.Site, first))
 }
 
 // Abandoned reports whether both other sites have gone on without entries that are committed here. The replica must then stop,
