@@ -26,7 +26,7 @@ So moves are a third as many, but this load is too small to show that they matte
 The old and new rules judged a million random sets of states. They differed only where an incarnation that has installed a view had been counted as a lost disk, which is the one intended change.
 That successor is now judged as it would be had it not moved.
 
-Seed 492 of `TestCapsUnderFaults` is [`set-aside-1`](../../docs/known-issues/set-aside-1.md). All three sites crashed, and one was replaced while its process ran on. That process held one entry of its own that had never left it.
+Seed 492 of `TestCapsUnderFaults` is [`set-aside-1`](../bugs/0.4/given-up-disks.md#4-abandoned-with-no-override). All three sites crashed, and one was replaced while its process ran on. That process held one entry of its own that had never left it.
 
 ## Also passed
 

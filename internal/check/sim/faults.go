@@ -50,9 +50,10 @@ func (p *process) mayHaveErasedAhead() bool {
 	return len(p.w.matters) > 0 && slices.ContainsFunc(p.hosted, func(h *hosted) bool { return h.status.State.HeardErased })
 }
 
-// restartIfFenced is the operator of the random runs, in which nothing else may stop a replica, unless it asks to be refilled.
+// restartIfFenced is the operator of the random runs, in which nothing else may stop a replica, unless it is right to ask to be refilled.
 func (w *World) restartIfFenced(p *process, err error) {
-	if errors.Is(err, replica.ErrErasedAhead) && p.mayHaveErasedAhead() {
+	setsAside := errors.Is(err, replica.ErrAbandoned) && p.stopped.cannotKnowThatNothingWasLost()
+	if setsAside || errors.Is(err, replica.ErrErasedAhead) && p.mayHaveErasedAhead() {
 		if p.site.process == p {
 			w.after(time.Second, func() { w.refill(p.site) })
 		}

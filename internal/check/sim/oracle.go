@@ -36,6 +36,7 @@ type oracle struct {
 	newest        [mesh.Shards]view.Ballot   // of the views that have opened
 	timeline      [mesh.Shards]view.Timeline // of those
 	timelines     int                        // that have begun, in all shards
+	lineages      [mesh.Shards]lineage
 	conflictsSeen ConflictCoverage
 	expired       ExpiryCoverage
 	Coverage
@@ -85,6 +86,7 @@ func (w *World) observe(p *process, h *hosted, now *replica.Status) {
 		return
 	}
 	w.checkLastDecision(p, now)
+	w.lineages[h.shard].observe(h, now)
 	if now.State.Successor && !was.State.Successor {
 		w.tracef("%s inherits shard %d, having voted for %v", p.name(), h.shard, now.Voted)
 	} else if now.Active && !was.Active {

@@ -1,31 +1,63 @@
 package sim
 
 import (
+	"fmt"
+	"reflect"
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/cockroachdb/datadriven"
 
 	"quillmesh.dev/quillmesh/internal/check/known"
+	"quillmesh.dev/quillmesh/internal/core/replica"
+	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
-// Only A's own disk has x, so x was never acknowledged. That disk cannot tell: B and C might have been on old copies.
-func TestBugADiskIsSetAsideForAnEditThatWasNeverAcknowledged(t *testing.T) {
-	known.Bug(t, "set-aside-1", "A stops: its history was given up")
-	_, play := script(t)
-	said := play(`begin
-		wait 1s
-		isolate A
-		send A x
-		wait 100ms
-		crash A B C
-		backup A as=own
-		heal
-		start A disk=empty
-		start B C
-		until A ready
-		crash A
-		start A disk=own
-		wait 5s`)
-	if strings.Contains(said, "stops") {
+// loseTheLastEdit has A log x, which B gets only if it is to be acknowledged. All three crash, and begin a timeline
+// with A on an empty disk and B on a copy from before x. It returns the disks of that moment, with A's own in place of the empty one.
+func loseTheLastEdit(t *testing.T, acknowledged bool) (*scenario, [mesh.Sites]*disk) {
+	s, play := script(t)
+	play("begin\n edit A a\n wait 1s\n isolate C\n backup B as=copy")
+	if !acknowledged {
+		play("isolate B")
+	}
+	// An acknowledgement does not wait for the commit to be recorded, so the crash may come in between.
+	if said := play("send A x\n wait 10ms\n stall A\n wait 200ms\n crash A B C\n backup A as=own\n heal"); strings.Contains(said, "x acknowledged") != acknowledged {
+		t.Fatalf("the case is not staged: %q", said)
+	}
+	disks := [...]*disk{s.disks["own"], s.disks["copy"], s.sites[2].disk.Clone()}
+	if !acknowledged {
+		disks[1] = s.sites[1].disk.Clone() // B needs no copy, since nothing has changed its disk.
+	}
+	play("start A disk=empty\n start B disk=copy\n start C\n until A ready\n wait 1s\n crash A")
+	return s, disks
+}
+
+// Whatever A's own disk does when it returns, it does in both runs. In one of them it has the only copy of an acknowledged edit.
+func TestADiskCannotTellWhetherItsLastEditWasAcknowledged(t *testing.T) {
+	harmless, disks := loseTheLastEdit(t, false)
+	lossy, twins := loseTheLastEdit(t, true)
+	if !reflect.DeepEqual(disks, twins) {
+		t.Fatal("the disks tell the two runs apart")
+	}
+	for _, s := range []*scenario{harmless, lossy} {
+		s.onStop, s.sites[0].disk, s.sites[0].bad = s.restartIfFenced, s.disks["own"], true
+		s.start(0)
+		s.run(5 * time.Second)
+	}
+	if harmless.auditAll(command{}); harmless.failure != nil || harmless.sites[0].disk == harmless.disks["own"] {
+		t.Errorf("the random runs would not have A set its disk aside, and go on: %v", harmless.failure)
+	}
+	if !strings.Contains(fmt.Sprint(lossy.failure), replica.ErrAbandoned.Error()) {
+		t.Errorf("the random runs would not fail at the stop that follows a loss: %v", lossy.failure)
+	}
+}
+
+func TestUnfixableADiskIsSetAsideForAnEditThatWasNeverAcknowledged(t *testing.T) {
+	known.Limit(t, "set-aside-1", "A stops: its history was given up")
+	s, _ := loseTheLastEdit(t, false)
+	if said := s.play(t, &datadriven.TestData{Input: "start A disk=own\n wait 5s"}); strings.Contains(said, "stops") {
 		t.Error(said)
 	}
 }

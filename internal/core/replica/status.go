@@ -94,6 +94,9 @@ func (r *Replica) Erasing() bool { return r.cleaner.Pending() }
 // AuditPool is for the simulator. It fails if the applied entries have made or destroyed a token.
 func (r *Replica) AuditPool(by *pool.Auditor) error { return by.Audit(r.state.Account) }
 
+// View is for the simulator, which must not change it.
+func (r *Replica) View() *view.View { return r.view.Current() }
+
 // Counters count from the replica's opening.
 type Counters struct {
 	ViewChanges, SnapshotsInstalled uint64
