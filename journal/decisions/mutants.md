@@ -41,7 +41,13 @@ None of these showed a bug in the product. The first five had passed every scena
 
 `skip-missing-payload` makes the scenario `large-edit` run for minutes and take gigabytes, so its recorded catcher is a seed, put there by hand.
 
-**The search for the redundant mutants found a failure of the real code,** in 5579637ab too: `-run TestSettingsKeepTheirOrder -seed 126`. Until it is mended, `make mutants` fails.
-C restarts on an earlier disk, the only one that installed a view which began a timeline. The other two, with another disk at C, have begun a second timeline from the same fork.
-The earlier disk counts all that it holds as perhaps acknowledged (`mayBeCommitted`), and stops as if edits had been given up, though nobody gave an override. The oracle reports no loss up to that stop.
-`-run TestSeeds -seed 125000000159` ends with the same stop, in a replaced process of B. Both fit the known issue `set-aside-1`, which the oracle does not excuse. No seed was changed or left out.
+**The search for the redundant mutants found two failures with no mutant,** in 5579637ab too: `TestSettingsKeepTheirOrder` 126 and `TestSeeds` 125000000159. In both, a disk stopped as if edits had been given up.
+The first was a fault of the product, and the second of the oracle: see [part 4 of given-up disks](../bugs/0.4/given-up-disks.md#4-abandoned-with-no-override). No seed was changed or left out.
+
+## An independent check of the search
+
+It read the old and the new side by side. The same things count as a catch, a survivor has been through the same scenarios, seeds and tests, and no mutant has been dropped or newly called redundant.
+The changed first read of `successor-knows-what-was-committed` gives the same answers, and its mutant breaks a promise there. `given-up-disk-pairs` had lost its catcher to a later rule, and has a new one.
+
+A false catch is still possible in two ways, as it was before. A test of a package may fail by chance with the mutant, and pass without. And a mutant shifts a seed's draws, so that run may meet a rare fault of the real code.
+Neither seems to have happened: the 68 catches by seeds all came within the first 20 of their kind, where such faults come once in hundreds, and the package tests' catches came again in later runs.

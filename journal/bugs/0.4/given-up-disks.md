@@ -40,7 +40,40 @@ We did not let it stop sooner. Two sites that are not active may be a zombie and
 
 [The format's check](../../decisions/format-13.md) met this in 2 of 2,500 runs. In both, a site began a timeline on another disk than its last, and that last disk then came back.
 It held one entry of its own site's that no other site had got, so that was never acknowledged. But a disk does not record its last commits, and the other two may have been on old copies, so it stops by design.
-Both runs pass the whole audit once the disk is set aside, as a node does. On real processes the node did so and became ready, with every acknowledged edit. Seed 52000066 is a third such run, and passes the audit too. The false warning is `set-aside-1`. The simulator's random runs still fail on it, and we left them that strict.
+Both runs pass the whole audit once the disk is set aside, as a node does. On real processes the node did so and became ready, with every acknowledged edit. Seed 52000066 is a third such run, and passes the audit too. The false warning is `set-aside-1`.
+
+The random runs failed on that about once in a thousand, which kept `make mutants` red. We traced two such runs, and they were of two kinds.
+
+### A disk that cannot know
+
+In `TestSeeds` 125000000159, a replaced process held one entry of its own that the new timeline lacked. Take two runs in which A logs x, all three crash, and A starts on an empty disk.
+In the first, x reaches nobody. In the second, B votes for it, A acknowledges it and crashes before it has recorded the commit, and B starts on a copy from before x.
+`TestADiskCannotTellWhetherItsLastEditWasAcknowledged` plays both, and finds all three disks the same, byte for byte. So A's own disk does the same in both when it returns, and in the second it has the only copy of x. It must be kept: `set-aside-1` is a limit.
+To sync each commit before its answer would cost every edit a second sync, and B could still have shown x.
+
+So the test was wrong. The random runs now refill such a disk, as a node does, and go on to the whole audit. The oracle allows that by what truly happened (`sim/set_aside.go`), and only if all of this holds:
+
+- The process has installed no view, and its disk is one that its site had left.
+- Another site is on another timeline, which lacks something that the disk holds.
+- That timeline has kept all that anybody took for committed on the disk's, or else no view of the disk's ever opened.
+- Another site has restarted since the disk's view was first promised, and so might be on an old copy.
+
+The same test shows that the second run still fails at the stop. The check at a view's start would not do for this: it counts the view's own first entries, and so overlooks one lost entry in each log.
+
+### A disk that can
+
+In `TestSettingsKeepTheirOrder` 126, C alone installed a view that began a timeline. The same processes of A and B then began another with a second disk at C. The first disk held only its view's first entries.
+A and B are still registered since that view, in a history that does not descend from it. Only those incarnations could have installed it, so it never opened. The disk now sees that (`wasPassedBy`), and needs only what its view began with to have been kept. No message or format changes.
+
+| option | |
+| --- | --- |
+| Disregard a view's first entries, which hold no edit | Rejected by reading. They also keep a restarted site of an idle shard on its timeline. Without them it could follow a drill's disk with a higher ballot, and the two would outvote the third. |
+| Have views list the ballots that their members skipped | It would outlast a restart of A or B. But it is a new field, to spare a warning in a rare case. |
+| **Both other sites' registrations** | Chosen. Once either has been registered anew, the disk stops as before. |
+
+The model, with [each view's lineage added](given-up-disks-model.patch), searched 16.7 million states after such a view, with up to three bad disks, two replaced processes, or seals that were left behind. The proof was given 8,965 times, and no such view opened.
+One does if a single site's word is enough, if any registration is, or if any process may give it. That copy is not kept in the model, since the lineage makes every state larger. The model has no overrides.
+So we drew 1,500 runs in the simulator around such a view, with overrides, retirements, old disks, reboots and wrong clocks. All pass the audit, with the rule and without. The disk is set aside in 637, and without the rule in all.
 
 Seed 341100361, which fails at 624dc21e too, was the same disk behind trimmed logs. It fetched no entries, so nobody sent it the later view. It refused 160 snapshots in 30 s, and never stopped or became ready. It now takes note of a snapshot's view as it refuses that.
 
@@ -93,4 +126,5 @@ Our first stand-in for the node wiped every disk that stopped as abandoned, and 
 
 ## Tests
 
-The scenarios `timeline-given-up-beside-one-site`, `fast-clock-outranks-a-running-site` and `timeline-given-up-behind-a-snapshot` each fail without their fix, and have a mutant. So do the three scenarios `forgotten-view-*`. `timeline-begun-without-a-disk` shows that part 4 loses nothing.
+The scenarios `timeline-given-up-beside-one-site`, `fast-clock-outranks-a-running-site` and `timeline-given-up-behind-a-snapshot` each fail without their fix, and have a mutant. So do the three scenarios `forgotten-view-*`. So do `view-that-both-others-pass-by` and `view-that-one-site-passes-by`. `timeline-begun-without-a-disk` shows that part 4 loses nothing.
+Since part 5, the rule of part 1 matters only in an override: `timeline-given-up-is-overridden`.
