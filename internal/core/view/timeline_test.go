@@ -66,6 +66,31 @@ func TestARestartedDiskKeepsTheEndOfItsLogsFromARestoreThatItTookNoPartIn(t *tes
 	}
 }
 
+func TestOnlyBothSitesThatPromisedAViewCanShowThatItNeverOpened(t *testing.T) {
+	for name, spoil := range map[string]func(ofB *State, next *View){
+		"":                          func(*State, *View) {},
+		"was registered anew":       func(s *State, next *View) { s.Registrations[b].Since = next.Ballot },
+		"only follows the other":    func(s *State, _ *View) { s.DiskInstalled = Ballot{} },
+		"is on a third timeline":    func(s *State, _ *View) { s.Timeline++ },
+		"has entered no later view": func(s *State, _ *View) { s.View, s.DiskInstalled = Ballot{}, Ballot{} },
+		"began with fewer entries":  func(_ *State, next *View) { next.Forks[0].Kept[c]-- },
+	} {
+		s := founded(t).restart(c)
+		base := *s.Current()
+		own, next := restored(base, base.Ballot.Round+1, 5), restored(base, base.Ballot.Round+2, 5)
+		s.Enter(own)
+		s.state.DiskInstalled, s.held = own.Ballot, mesh.Vector{6, 6, 6}
+		for _, site := range []mesh.Site{a, b} {
+			theirs := &s.others[site].state
+			*theirs = State{View: next.Ballot, Timeline: next.Timeline, HardState: HardState{DiskInstalled: next.Ballot}}
+			theirs.Registrations[site] = Registration{Incarnation: 1, Since: own.Ballot}
+		}
+		if spoil(&s.others[b].state, &next); s.Abandons(&next) != (name != "") {
+			t.Errorf("if B %q, C keeps out of the later view: %v", name, s.Abandons(&next))
+		}
+	}
+}
+
 func TestADiskThatErasedOnHearsayEntersNoTimelineThatBeganWithoutIt(t *testing.T) {
 	k := founded(t)
 	later, forked := *k.sites[c].Current(), *k.sites[c].Current()

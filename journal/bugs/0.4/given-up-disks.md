@@ -126,5 +126,5 @@ Our first stand-in for the node wiped every disk that stopped as abandoned, and 
 
 ## Tests
 
-The scenarios `timeline-given-up-beside-one-site`, `fast-clock-outranks-a-running-site` and `timeline-given-up-behind-a-snapshot` each fail without their fix, and have a mutant. So do the three scenarios `forgotten-view-*`. So do `view-that-both-others-pass-by` and `view-that-one-site-passes-by`. `timeline-begun-without-a-disk` shows that part 4 loses nothing.
+The scenarios `timeline-given-up-beside-one-site`, `fast-clock-outranks-a-running-site` and `timeline-given-up-behind-a-snapshot` each fail without their fix, and have a mutant. So do the three scenarios `forgotten-view-*`. So does `view-that-both-others-pass-by`. `timeline-begun-without-a-disk` shows that part 4 loses nothing.
 Since part 5, the rule of part 1 matters only in an override: `timeline-given-up-is-overridden`.
