@@ -48,6 +48,7 @@ The first was a fault of the product, and the second of the oracle: see [part 4 
 
 It read the old and the new side by side. The same things count as a catch, a survivor has been through the same scenarios, seeds and tests, and no mutant has been dropped or newly called redundant.
 The changed first read of `successor-knows-what-was-committed` gives the same answers, and its mutant breaks a promise there. `given-up-disk-pairs` had lost its catcher to a later rule, and has a new one.
+Once caps went on beside a shard that waits, no walk of their model caught `cap-takes-any-round`, and no test `cap-carried-before-commit`. Each now has a chosen order of events, in which it passes a cap.
 
 A false catch is still possible in two ways, as it was before. A test of a package may fail by chance with the mutant, and pass without. And a mutant shifts a seed's draws, so that run may meet a rare fault of the real code.
 Neither seems to have happened: the 68 catches by seeds all came within the first 20 of their kind, where such faults come once in hundreds, and the package tests' catches came again in later runs.

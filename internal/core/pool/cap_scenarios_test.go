@@ -313,6 +313,57 @@ func TestAGranterThatWasAwayCarriesNoBounds(t *testing.T) {
 	}
 }
 
+// Site 0 has been dropped from the granter's shard, and does not know. Site 1 grants 800 to shard 2, which then stalls.
+func TestADroppedGranterCarriesNoBounds(t *testing.T) {
+	m := newCapModel(0)
+	m.setCap("agent:a", 1000)
+	m.ask(Address{1, 0}, Request{Tokens: 1})
+	others := mesh.Everyone.Without(0)
+	for shard := range mesh.Shard(capShards) {
+		m.changeView(shard, others)
+	}
+	m.shards[2].replicas[2].waiting = []Request{Request{Tokens: 800, Spender: SpenderOf("d", "a")}.ArrivedAt(m.now)}
+	m.settle(others)
+	m.shards[2].stalled = true
+	m.changeView(1, mesh.Everyone)
+	m.shards[1].replicas[0].waiting = []Request{Request{Tokens: 500, Spender: SpenderOf("d", "a")}.ArrivedAt(m.now)}
+	for range 100 {
+		m.now = m.now.Add(100 * time.Millisecond)
+		m.serve(Address{LimitShard, 0})
+		for site := range mesh.Everyone.All() {
+			m.apply(&m.shards[1], site, math.MaxInt)
+			m.serve(Address{1, site})
+			m.commit(&m.shards[1], site)
+			m.post(Address{1, site}, 0)
+		}
+		for _, ask := range m.net {
+			m.deliver(ask)
+		}
+		m.net = nil
+	}
+	if charged, _ := m.charged(); charged != 801 {
+		t.Errorf("%d tokens are charged under a cap of 1000", charged)
+	}
+}
+
+// Shard 1 has given back the room of its first grant, and shard 2 has spent it.
+func TestAGrantOfAnEarlierRoundGivesNoRoom(t *testing.T) {
+	m := newCapModel(0)
+	m.setCap("agent:a", 1000)
+	m.ask(Address{1, 1}, Request{Tokens: 10})
+	earlier := m.delivered
+	m.ask(Address{2, 2}, Request{Tokens: 990})
+	m.changeView(2, mesh.Everyone)
+	m.ask(Address{1, 1}, Request{Tokens: 1}) // This calls for a new round.
+	for _, ask := range earlier {
+		m.deliver(ask)
+	}
+	m.ask(Address{1, 1}, Request{Tokens: 1})
+	if charged, _ := m.charged(); charged != 1000 || m.failure != nil {
+		t.Errorf("%d tokens are charged under a cap of 1000: %v", charged, m.failure)
+	}
+}
+
 // The cap is small, so every grant is far less than the block that is asked for.
 func TestABusyAccountSeldomAsksAheadAndNeverWaits(t *testing.T) {
 	const edits = 100

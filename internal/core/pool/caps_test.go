@@ -31,6 +31,7 @@ type capModel struct {
 	upgraded  mesh.SiteSet // The sites that write format 13, beside those that have heard of a cap.
 	changes   []Cap
 	net, late []Ask
+	delivered []Ask
 	drawn     map[capDate]int64 // By the committed ops, with no use of the code under test.
 	holds     int
 	capped    int // Committed draws that a cap could have refused.
@@ -218,7 +219,10 @@ func (m *capModel) allAsWritten(site mesh.Site, requests []Request) (written []R
 	return written
 }
 
-func (m *capModel) deliver(ask Ask) { m.shards[ask.To.Shard].replicas[ask.To.Site].Asked(m.now, ask) }
+func (m *capModel) deliver(ask Ask) {
+	m.delivered = append(m.delivered, ask)
+	m.shards[ask.To.Shard].replicas[ask.To.Site].Asked(m.now, ask)
+}
 
 func (m *capModel) post(at Address, to mesh.Site) {
 	report, _ := m.shards[at.Shard].replicas[at.Site].Report()
