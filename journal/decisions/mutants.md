@@ -39,7 +39,7 @@ None of these showed a bug in the product. The first five had passed every scena
 | `erasure-has-no-position` | It had survived 100 seeds: an erasure seldom reaches a follower's site in a snapshot. | `erasure-comes-in-a-snapshot` |
 | `review-any-site-decides` | It left a variable unused, and did not compile. | mended; a scenario comes out differently |
 
-`skip-missing-payload` makes the scenario `large-edit` run for minutes and take gigabytes, so its recorded catcher is a seed, put there by hand.
+`skip-missing-payload` makes the scenario `large-edit` run for minutes and take gigabytes, so it has a small scenario of its own. That and a test for `no-op-forgives-its-debt` replace seeds that kept moving.
 
 **The search for the redundant mutants found two failures with no mutant,** in 5579637ab too: `TestSettingsKeepTheirOrder` 126 and `TestSeeds` 125000000159. In both, a disk stopped as if edits had been given up.
 The first was a fault of the product, and the second of the oracle: see [part 4 of given-up disks](../bugs/0.4/given-up-disks.md#4-abandoned-with-no-override). No seed was changed or left out.

@@ -44,6 +44,26 @@ func TestAnEditThatLosesItsIDLeavesItsHoldWhole(t *testing.T) {
 	}
 }
 
+// The model was called, whatever becomes of the edit.
+func TestAnEditThatLosesItsIDStillPaysItsDebt(t *testing.T) {
+	w := newTrio()
+	w.inputs.Wall = time.Unix(1e9, 0)
+	w.insist(0, Request{Kind: Owe, Hold: "h", Tokens: 100, TTL: time.Hour})
+	w.deliverAll()
+	w.insist(0, Request{Kind: ReportUsage, Hold: "h", Tokens: 100, TTL: time.Hour})
+	w.deliverAll()
+	op, _ := w.accounts[0].Admit(w.inputs, Request{Kind: Settle, Hold: "h"})
+	if !op.PaysDebt() {
+		t.Fatalf("the case is not staged: %+v", op)
+	}
+	w.log(0, recode(t, op, DecodeOp))
+	w.strike(0, uint64(len(w.logs[0])-1))
+	w.deliverAll()
+	if totals := w.accounts[1].Totals(5); totals.Spent != 100 || totals.Held != 0 {
+		t.Errorf("the totals are %+v", totals)
+	}
+}
+
 func TestTheRetryOfAReservationWaitsForAChargeThatMayBeStruck(t *testing.T) {
 	w, _ := chargedFrom(t, 1)
 	if verdict := w.try(0, reserve("h", 100, time.Hour)); verdict != Pending {
