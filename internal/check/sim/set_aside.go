@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/replica"
@@ -48,13 +49,31 @@ func (h *hosted) cannotKnowThatNothingWasLost() bool {
 	if !isOldDisk || !anotherRestarted || !h.status.State.Installed.IsZero() || h.status.State.DiskInstalled != own.Ballot {
 		return false
 	}
-	committed, opened := truth.committed[own.Timeline]
+	if own.Ballot.Less(h.status.State.Voters.Since) {
+		return false // It took part in the change that began the timeline.
+	}
 	for s := range mesh.Everyone.Without(p.site.id).All() {
 		theirs := &truth.installed[s]
-		kept, left := theirs.KeptOf(own.Timeline)
-		if theirs.Timeline != own.Timeline && (!opened || left && kept.Includes(committed)) && !kept.Includes(h.status.Held) {
+		kept, _ := theirs.KeptOf(own.Timeline)
+		judged := slices.ContainsFunc(theirs.Forks, func(f view.Fork) bool { return f.From == own.Timeline && own.Ballot.Less(f.Base) })
+		if theirs.Timeline != own.Timeline && !judged && truth.lostNothing(own, theirs) && !kept.Includes(h.status.Held) {
 			return true
 		}
 	}
 	return false
+}
+
+// lostNothing reports whether another history has all that was committed on the last of a view's timelines that ever opened.
+func (l *lineage) lostNothing(own, theirs *view.View) bool {
+	timelines := []view.Timeline{own.Timeline}
+	for _, f := range slices.Backward(own.Forks) {
+		timelines = append(timelines, f.From)
+	}
+	for _, timeline := range timelines {
+		if committed, opened := l.committed[timeline]; opened {
+			kept, left := theirs.KeptOf(timeline)
+			return theirs.Timeline == timeline || left && kept.Includes(committed)
+		}
+	}
+	return true
 }

@@ -102,3 +102,65 @@ func TestBugADiskThatWasGivenUpUnderAFastClockHoldsUpARestartedSite(t *testing.T
 		t.Error(said)
 	}
 }
+
+// Each disk returns to a cluster that has begun a timeline without something that it holds. It is cut off, so the oracle can be asked what it would say of a stop.
+func TestTheRandomRunsExcuseNoNeedlessStopAndNoLoss(t *testing.T) {
+	for name, steps := range map[string]string{
+		"a view on the disk's own timeline has judged its edit": `isolate A
+			send A x
+			wait 200ms
+			crash A
+			backup A as=own
+			until B active in BC
+			edit B y
+			crash B C
+			heal
+			start A disk=empty
+			start B C
+			until A ready
+			`,
+		"the disk has promised to begin a timeline": `isolate A
+			send A x
+			wait 200ms
+			crash A B C
+			heal
+			drop B> promise update fetch snapshot
+			drop C> promise update fetch snapshot
+			drop A> promise update fetch snapshot
+			start A B C
+			until A promised
+			wait 200ms
+			crash A
+			backup A as=own
+			heal
+			start A disk=empty
+			until A ready
+			`,
+		"a view that never opened began with an edit that is now lost": `isolate C
+			backup B as=copy
+			edit A x
+			crash A B C
+			backup C as=third
+			heal
+			drop A> promise update fetch snapshot
+			start A B C
+			until A installed
+			crash A B C
+			backup A as=own
+			heal
+			start A disk=empty
+			start B disk=copy
+			start C disk=third
+			until A ready
+			`,
+	} {
+		s, play := script(t)
+		said := play("begin\n edit A a\n wait 1s\n" + steps + "wait 1s\n crash A\n isolate A\n start A disk=own\n wait 500ms")
+		s.sites[0].bad = true
+		if strings.Contains(said, "never") || s.failure != nil {
+			t.Errorf("%s is not staged: %s %v", name, said, s.failure)
+		} else if s.sites[0].process.hosted[0].cannotKnowThatNothingWasLost() {
+			t.Errorf("%s, and a stop would be excused", name)
+		}
+	}
+}
