@@ -47,7 +47,8 @@ func (w *World) refill(s *site) {
 
 // mayHaveErasedAhead does not take a replica's word that it may be refilled, since that destroys whatever only its disk has.
 func (p *process) mayHaveErasedAhead() bool {
-	return len(p.w.matters) > 0 && slices.ContainsFunc(p.hosted, func(h *hosted) bool { return h.status.State.HeardErased })
+	clientsErase := len(p.w.matters) > 0 || slices.ContainsFunc(p.w.followed, func(d *followedDoc) bool { return d.erasing })
+	return clientsErase && slices.ContainsFunc(p.hosted, func(h *hosted) bool { return h.status.State.HeardErased })
 }
 
 // restartIfFenced is the operator of the random runs, in which nothing else may stop a replica, unless it is right to ask to be refilled.

@@ -20,5 +20,4 @@ Both attempts tried to prove that the new timeline had the erasure, so that the 
 | Forget the hearsay once the erasure is in the replica's own logs | In that seed the erasure came inside a snapshot, and never as an entry. |
 | Bound its place by what the other two sites hold at their next probes | The sites crashed within half a second of the hearsay. Any such proof leaves a window. |
 
-## Still open
-The first form: a restarted disk with an entry that never left it. It cannot know that the entry was never acknowledged. About one seed in a thousand meets that.
+The first form is in [given-up disks](given-up-disks.md#4-abandoned-with-no-override). Later a seed of `TestListingsAndFollowers` met this one, since its clients erase documents too. The operator had overlooked them, and now treats them alike.

@@ -55,10 +55,12 @@ So the test was wrong. The random runs now refill such a disk, as a node does, a
 
 - The process has installed no view, and its disk is one that its site had left.
 - Another site is on another timeline, which lacks something that the disk holds.
-- That timeline has kept all that anybody took for committed on the disk's, or else no view of the disk's ever opened.
+- That timeline has kept all that anybody took for committed on the last of the disk's that opened.
+- No view on the disk's own timeline has judged its entries, and it took no part in beginning the new one.
 - Another site has restarted since the disk's view was first promised, and so might be on an old copy.
 
-The same test shows that the second run still fails at the stop. The check at a view's start would not do for this: it counts the view's own first entries, and so overlooks one lost entry in each log.
+The same test shows that the second run still fails at the stop. An independent check found that our first form of this excused two needless stops, and a loss behind a view that never opened: `TestTheRandomRunsExcuseNoNeedlessStopAndNoLoss`.
+The check at a view's start would not do for this: it counts the view's own first entries, and so overlooks one lost entry in each log.
 
 ### A disk that can
 
