@@ -124,6 +124,7 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 - [The seal](seal.md): memory that outlives the process proves that a disk is current, so a crash needs only one other site.
 - [Recovery without an operator](recovery-without-an-operator.md): retire a dead node at once and a silent site after 15 s; the waits that the model shows to be needed.
 - [Through another site](through-another-site.md): pass requests on while a shard has no host, and change back behind a barrier in time.
+- [Warming in turns](warming-in-turns.md): a shard that has moved loads a few texts at a time, and its history yields to edits.
 - [Half alive](half-alive.md): grade a site or a node by its work, so that a crash loop, a narrow link or a limp is no worse than death.
 - [Placement](node-placement.md): claims in a gossiped table, with the other sites as witnesses.
 - [Recovery](node-recovery.md): why node groups were late after a fault, and the crowd of clients at a starting node.
@@ -210,6 +211,7 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 - [A node in parts](node-parts.md): one failure detector, and node groups under the simulator.
 - [Operations, and one way to them](operations-table.md): operations leave the node, and one dispatcher applies the rules that each handler had to remember.
 - [The simulator](simulator.md): seeds, scenarios and mutants, and the bugs that they found.
+- [Mutants](mutants.md): how all of them came to run in one program, and what the first whole run found.
 - [The independent check](independent-check.md): a judge that sees only what clients see.
 - [Tests that starved each other](race-detector.md): the race detector, page faults and 32 cores.
 - [Containment](containment.md): one budget for memory, a reserve on the disk, and attacks on real processes.
