@@ -41,6 +41,7 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 - [A busy text stays whole while memory is plentiful](busy-texts-stay-whole.md): why CPU rose as texts aged.
 - [Closed days of the pool's draws stay on the disk](closed-days-on-disk.md): a late op reads its day again.
 - [One busy document](one-busy-document.md): jobs that follow one another and answer for the text, an index on several cores, and the hot clause that is now the limit.
+- [One document at its ceiling](at-the-ceiling.md): room for garbage from the start, messages ahead of requests, bursts in pieces, and huge pages, which lost.
 - [A formatted text's edits are planned in jobs](plans-in-jobs.md): inquiries had served only plain text, which no real contract is.
 - [Lighter scenes and quicker images](lighter-images.md): a seventh off Peak's heap, and a fifth off the engine's time.
 

@@ -50,4 +50,4 @@ Three alternate runs of 7786f4482 and the release's code (ab4ac449b), on 32 core
 | the same: seen elsewhere; cores | 10.0 to 10.5; 1.12 to 1.21 | 9.8 to 10.1; 1.06 to 1.14 |
 | idle, cores | 0.13 | 0.13 to 0.14 |
 
-So the ceiling has not fallen, and the low figures of the release's run came from its host. But beyond its ceiling the release stalls for up to a second, which the earlier build did not. That is not traced.
+So the ceiling has not fallen, and the low figures of the release's run came from its host. But beyond its ceiling the release stalls for up to a second, which the earlier build did not. That is [traced in part](../decisions/at-the-ceiling.md).
