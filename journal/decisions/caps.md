@@ -62,6 +62,7 @@ The model found two flaws in our first version, which had looked right on paper:
 - It added a shard's first figures to what it carried, "to be safe". One site's figure can be below zero, if it freed another's hold (walk 753).
 
 Walk 1,674 then refused the last token of a cap. One recall had served two wants, and given the token to a request that was gone. A want that is outbid so now waits for another recall. Since then 6,000 walks pass, in half of which a shard stalls.
+[An independent check](../measurements/check-of-the-carry.md) found a third flaw, which passed a cap.
 
 A granter that has restarted has no bounds, and cannot have any: the waiting shard's logs may hold draws under allowances that were only in memory. To close that, grants would have to be logged, which is the third design above.
 

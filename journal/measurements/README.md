@@ -88,3 +88,4 @@ Each is a record of one build. The fixes that it led to stand, but its figures a
 - [The figures of 0.4](figures-of-0.4.md): the commits and single runs behind the page of figures, and how much time the host withheld.
 - [Proxies and `dev --secure`](check-of-proxies.md): IDs with dots refused at the node, and new filters that a node of 0.3 ignores.
 - [The last wrong answers](check-of-the-last-wrong-answers.md): leaps over an override, a debt that was never paid, and a lone site taken for a drill.
+- [The carry](check-of-the-carry.md): room that two sites could both spend, and an oracle that excused too much.

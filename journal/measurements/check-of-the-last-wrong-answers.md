@@ -30,7 +30,7 @@ The last two cost something. `{"private": true}` lifts a restriction again, and 
 
 ## Left
 
-- `backup-twin-1` could be known, and is not. What cannot is in [the limits](../../docs/limits.md#what-no-build-can-fix).
+- `backup-twin-1` could be known, and [has since been closed](check-of-the-carry.md#backups). What cannot is in [the limits](../../docs/limits.md#what-no-build-can-fix).
 - By reading: if a lost node's clock was ahead by more than the time that its restore took, later restores ask for `--lineage`.
 - By reading: a hold that lives through a restart of all sites can still get 429, if its cap was raised, spent and lowered meanwhile.
 - Today's clients take a node of 5579637a for one of 0.3, and give `format_off` for the new filters.
