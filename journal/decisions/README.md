@@ -37,10 +37,12 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 - [Old versions stay encoded](text-archive.md): a short document with a long history keeps a snapshot and a log, and decodes them when an old version is needed.
 - [Old versions stay on the disk](shelved-versions.md): when memory is short they lie in chunks of the image, and the contract's window is kept.
 - [Conflicts' details on the disk](details-on-disk.md): when memory is short they are only in the cold history. Why that does not help one large document.
+- [The text before its details](early-texts.md): a returning site serves from a third of a large image, and old excerpts stay on the disk. What one busy contract's heap holds.
 - [What comes back from the disk pushes no text out](stopovers.md): why a crowd of old bases stopped a node, and when the history's index reads versions.
 - [A busy text stays whole while memory is plentiful](busy-texts-stay-whole.md): why CPU rose as texts aged.
 - [Closed days of the pool's draws stay on the disk](closed-days-on-disk.md): a late op reads its day again.
 - [One busy document](one-busy-document.md): jobs that follow one another and answer for the text, an index on several cores, and the hot clause that is now the limit.
+- [One document at its ceiling](at-the-ceiling.md): room for garbage from the start, messages ahead of requests, bursts in pieces, and huge pages, which lost.
 - [A formatted text's edits are planned in jobs](plans-in-jobs.md): inquiries had served only plain text, which no real contract is.
 - [Versions share one count of the paragraphs](kept-counts.md): each search and each typed reference in a formatted text had counted them all.
 - [Lighter scenes and quicker images](lighter-images.md): a seventh off Peak's heap, and a fifth off the engine's time.

@@ -1,11 +1,14 @@
 package document
 
 import (
+	"cmp"
+	"errors"
+
 	"quillmesh.dev/quillmesh/internal/core/chunk"
 	"quillmesh.dev/quillmesh/internal/core/text"
 )
 
-// A text's old versions lie in chunks of its image. So they are copied, backed up, checked and erased as the rest of it is.
+// A text's old versions and excerpts lie in chunks of its image. So they are copied, backed up, checked and erased as the rest of it is.
 
 // imageChunk is a text.Chunk.
 type imageChunk struct {
@@ -20,6 +23,20 @@ func imageChunks(chunks chunk.Store, doc string, image []chunk.Ref) []text.Chunk
 	return mapped(image, func(ref chunk.Ref) text.Chunk { return imageChunk{chunks, chunk.ID{Doc: doc, Ref: ref}} })
 }
 
+// Try is for work on the caller's goroutine that may have a text read its excerpts back. If the disk does not give them, it gives up the text, and reports false.
+func (s *Set) Try(d *Document, work func()) (ok bool) {
+	defer func() {
+		p := recover()
+		if err, _ := p.(error); errors.Is(err, text.ErrUnreadable) {
+			s.giveUp(d, err)
+		} else if p != nil {
+			panic(p)
+		}
+	}()
+	work()
+	return true
+}
+
 // shelf is a text.Shelf.
 type shelf struct {
 	stoppableWriter
@@ -27,6 +44,18 @@ type shelf struct {
 	chunks     chunk.Store
 	doc        string
 	chunkBytes int
+	isLarge    bool // enough to be worth copying in two steps
+}
+
+// largeText is in chunks, of a text's weight. The details of a lighter one cross a link in about a round trip.
+const largeText = 8
+
+func (s shelf) WriteDetails(data []byte) error {
+	if s.isLarge {
+		return cmp.Or(errorOf(s.stopped), s.image.WriteDetails(data))
+	}
+	_, err := s.Write(data)
+	return err
 }
 
 func (s shelf) ChunkBytes() int         { return s.chunkBytes }
