@@ -162,7 +162,10 @@ func (w *World) auditSpend(p *process) {
 	for _, shard := range w.shards {
 		answer := w.call(p, docIn[shard], &pendingRequest{request: &replica.Holds{}})
 		for hold := range answer.Holds.After("") {
-			if hold.Owed && hold.Expires.Before(wallStart.Add(w.now-2*time.Second)) {
+			if !hold.Owed {
+				continue // An agent may have reserved under a call's ID.
+			}
+			if hold.Expires.Before(wallStart.Add(w.now-2*time.Second)) {
 				w.failf("spend: %s expired at %v, and is not charged", hold.ID, hold.Expires)
 			}
 			charged[hold.ID] = hold.Tokens
