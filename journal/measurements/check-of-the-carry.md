@@ -11,6 +11,7 @@ It was found by reading. The walks and the simulator had missed it, since they s
 | --- | --- |
 | the new walk, and the old one | 4,000 seeds each: no cap is passed, and what is left can be spent |
 | shards of any moments | 800 seeds pass |
+| `TestCapsUnderFaults` | 1,500 fresh seeds: no cap is passed. One failed, by a fault of the oracle (below) |
 | three sites of two real nodes, twice | 10 kills and 10 cuts of a site in all, 11,474 requests. Each acknowledged edit is in the ledger once, and no cap is passed. 21 of 22 caps were spent to the last token under the faults, and the other to 99.7%, and then whole |
 | the tests of caps on three real nodes | pass, twice |
 
@@ -19,6 +20,9 @@ Of those requests 18% got 503, and 5% no answer. That includes all that were sen
 By reading, we found nothing in rounds of two granters, changed caps, past days, new timelines or `kv.ScanOnce`. A provider's overrun stays hidden from the granter until its whole shard has reported.
 
 The debt that was never paid after the clocks had gone back is mended: seeds 880000014 and 42 of `TestCapsUnderFaults` pass. The test of revived debts now has such days too.
+
+Seed 772000151 said that a call which held 1 token was charged 4. Its debt of 1 was still open, since a clock had been ahead, and so was a plain hold of 4 under the same ID.
+The audit took the hold for the debt, and now reads only debts. That change has had no second reader.
 
 ## The oracle for `set-aside-1`
 
@@ -32,6 +36,11 @@ The argument holds: two runs leave the same disks, and only one has lost an edit
 
 It now excuses none (`TestTheRandomRunsExcuseNoNeedlessStopAndNoLoss`), and the seeds that called for it still pass.
 It still counts any restart of another site as perhaps on an old copy, even one with its seal.
+
+We read `wasPassedBy` for old copies, successors, seals and overrides, and found no way to drop an acknowledged edit. In 300 drawn runs an edit was acknowledged in a view of three, which the third site had not installed in 145.
+Empty and old disks, overrides and wrong clocks followed. The first disk was then set aside (152), waited (50) or found its edit kept (98). That is weak evidence: a weakened rule gave the same figures.
+
+The runs with followers may now refill a copy that erased on hearsay. That is the rule of the other runs that erase, and holds only once a client has asked for an erasure. We only read it.
 
 ## Backups
 
