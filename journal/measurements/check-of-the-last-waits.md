@@ -11,7 +11,7 @@ A listing now keeps such a document (`TestAListedTextThatAwaitsItsTurnLosesNoLat
 
 | subject | check | outcome |
 | --- | --- | --- |
-| warming | `verify` twice, the black-box check twice and the rig of real packets twice, each with two nodes a site that were killed, frozen, drained or lost a disk. One of each came after the last mends. | No wrong answer, double charge or skipped right. `verify` was told not to fail on late answers. |
+| warming | `verify` twice, the black-box check twice and the rig of real packets twice, each with two nodes a site that were killed, frozen, drained or lost a disk. One of each came after the last mends. | No wrong answer, double charge or skipped right. The second `verify` had 50 late findings, as a site returned after 81 s on a crowded machine. Its seed gave 260 at 5579637a. |
 | slow disks | The five tests in `slow_partner_test.go`, as they were before their change, on the new code | They pass, so the change hides no failure. Its reason holds: the flag alone now starts the handoffs. |
 | | Eleven stalls of 0.7 s, beside a second slow disk or a late site. One run of each build. | No shard moved. Guarded edits waited up to 2.3 s, and 1.7 s at 5579637a. |
 | | Row J at Peak, with the probes running through Peak's checks | With paid probes, `ledgers differ` by 3 tokens. With free ones it passes. So the probes explain such a failure. The six lost reasons cannot be known. |
