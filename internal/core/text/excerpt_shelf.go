@@ -69,12 +69,8 @@ func (d *Doc) UsesLastImage() bool {
 // writeOldExcerpts writes some full pages as one part, and then so many empty parts. All that is details.
 func (s *summingWriter) writeOldExcerpts(pages []excerptPage, emptyParts int) {
 	size := 0
-	var head wire.Writer
 	for i := range pages {
-		head = head[:0]
-		n := pages[i].compressedSize(s.columns)
-		pages[i].writeHead(&head, n)
-		size += len(head) + n
+		size += s.sizeOf(&pages[i])
 	}
 	s.writeDetails(binary.AppendUvarint(nil, uint64(size)))
 	for len(pages) > 0 && s.err == nil {
@@ -83,39 +79,56 @@ func (s *summingWriter) writeOldExcerpts(pages []excerptPage, emptyParts int) {
 	s.writeDetails(make([]byte, emptyParts))
 }
 
+// sizeOf is what a full page takes in the image.
+func (s *summingWriter) sizeOf(p *excerptPage) int {
+	n := p.compressedSize(s.columns)
+	s.pageHead = s.pageHead[:0]
+	p.writeHead(&s.pageHead, n)
+	return len(s.pageHead) + n
+}
+
 // writeSomePages writes a volume, or else pages that stay in memory, and says how many.
 func (s *summingWriter) writeSomePages(pages []excerptPage) (n int) {
-	var run wire.Writer
-	if old := pages[0].peek().shelved; old != nil {
-		if s.marksDetails && old.place == 0 && old.pages <= len(pages) && old.data.heldBytes() == 0 {
-			s.writeBlob(old.data)
-			s.volumes = append(s.volumes, old.volume)
-			return old.pages
+	old := pages[0].peek().shelved
+	if old != nil && s.marksDetails && old.place == 0 && old.pages <= len(pages) && old.data.heldBytes() == 0 {
+		s.writeBlob(old.data)
+		s.volumes = append(s.volumes, old.volume)
+		return old.pages
+	}
+	if old == nil && s.marksDetails {
+		size, least := 0, s.shelf.ChunkBytes()/4
+		for ; n == 0 || n < len(pages) && size < least && pages[n].peek().shelved == nil; n++ {
+			size += s.sizeOf(&pages[n])
 		}
-		pages[0].write(&run, old.columns())
-		s.writeDetails(run)
-		return 1
+		if size >= least {
+			s.writeVolume(pages[:n], size)
+			return n
+		}
 	}
-	least := bytesInPart
-	if s.marksDetails {
-		least = s.shelf.ChunkBytes() / 4
+	n = max(n, 1)
+	for i := range n {
+		columns := pages[i].compressed(s.columns)
+		s.pageHead = s.pageHead[:0]
+		pages[i].writeHead(&s.pageHead, len(columns))
+		s.writeDetails(s.pageHead)
+		s.writeDetails(columns)
 	}
-	v, places := new(volume), []*shelved{}
-	for ; n == 0 || n < len(pages) && len(run) < least && pages[n].peek().shelved == nil; n++ {
-		columns := pages[n].compressed(s.columns)
-		pages[n].write(&run, columns)
-		places = append(places, &shelved{v, n, len(run) - len(columns), len(columns), pages[n].wordBytes()})
+	return n
+}
+
+// writeVolume has the pages leave memory once the image is written.
+func (s *summingWriter) writeVolume(pages []excerptPage, size int) {
+	v, run, places := &volume{pages: len(pages)}, make(wire.Writer, 0, size), make([]*shelved, len(pages))
+	for i := range pages {
+		columns := pages[i].compressed(s.columns)
+		pages[i].write(&run, columns)
+		places[i] = &shelved{v, i, len(run) - len(columns), len(columns), pages[i].wordBytes()}
 	}
-	if !s.marksDetails || len(run) < least {
-		s.writeDetails(run)
-		return n
-	}
-	v.data, v.pages = s.writeBlob(blobOf(run)), n
+	v.data = s.writeBlob(blobOf(run))
 	s.volumes = append(s.volumes, v)
 	s.whenWritten = append(s.whenWritten, func() {
 		for i, place := range places {
 			pages[i].body.Store(&pageBody{isCompressed: true, shelved: place})
 		}
 	})
-	return n
 }
