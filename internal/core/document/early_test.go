@@ -2,11 +2,13 @@ package document
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
 
 	"quillmesh.dev/quillmesh/internal/core/chunk"
+	"quillmesh.dev/quillmesh/internal/core/job"
 	"quillmesh.dev/quillmesh/internal/core/pb"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/kv"
@@ -121,14 +123,7 @@ func TestASettlementWaitsForTheWholeText(t *testing.T) {
 		if isLoaded {
 			r.words()
 		}
-		r.donor.read("lease")
-		whole := r.donor.Get("lease").text
-		c := slices.Collect(whole.Freeze().Conflicts(whole.Version(), 0))[0]
-		for _, site := range []*rig{r.rig, r.donor} {
-			e := site.edit("lease", "w:1", text.Patch{At: c.From, Delete: c.To - c.From, Insert: "price"})
-			e.Settles = &text.Settlement{ID: c.ID, From: c.From, To: c.To}
-			site.Apply(site.Get("lease"), e, nil, site)
-		}
+		r.settleFirstConflict("w:1")
 		if got := r.words(); got != "no text" {
 			t.Errorf("without the details it reads %.20q", got)
 		}
@@ -155,4 +150,98 @@ func TestAnEarlyTextMakesRoomForTheWhole(t *testing.T) {
 		t.Error("the early text stays")
 	}
 	r.finishAndCompare()
+}
+
+// The law: whatever happens between the two steps of a copy, each text that is given out is the donor's at that version, and the whole one comes with nothing lost.
+func TestAnEarlyTextIsRightWhateverComesBeforeTheWhole(t *testing.T) {
+	t.Parallel()
+	earlyReads := 0
+	for seed := range uint64(60) {
+		r, random := newReturning(t, false), rand.New(rand.NewPCG(seed, 0))
+		r.donor.tuning.MinReplay = 1 << 40 // It keeps the image that is being copied.
+		var ended []job.Result
+		hasArrived := false
+		for n := 20; n < 220; n++ {
+			d := r.Get("lease")
+			switch step := random.IntN(100); {
+			case step < 20:
+				r.applyRival(n)
+				r.donor.applyRival(n)
+			case step < 21:
+				r.settleFirstConflict(fmt.Sprint("w:", n))
+			case step < 45:
+				r.MergeInline()
+				r.StartJobs()
+			case step < 57 && len(r.jobs.Jobs) > 0:
+				i := random.IntN(len(r.jobs.Jobs))
+				ended = append(ended, r.jobs.Jobs[i].Run())
+				r.jobs.Jobs = slices.Delete(r.jobs.Jobs, i, i+1)
+			case step < 70 && len(ended) > 0:
+				r.must(ended[0].Err)
+				ended[0].Then()
+				ended = ended[1:]
+			case step < 73:
+				r.Warm("lease")
+			case step < 75 && d.text != nil:
+				r.node.release(d) // as another text does that needs its room
+			case step < 78:
+				r.save()
+			case step < 80:
+				r.clock.Instant = r.clock.Instant.Add(2 * r.tuning.IdleAfter)
+				r.SetTime(r.clock)
+				r.Evict()
+			case step < 81:
+				r.save()
+				r.restart()
+				ended = nil
+			case step < 85 && !hasArrived:
+				r.EarlyTextArrived("lease", r.manifest)
+			case step < 87 && !hasArrived && n > 100:
+				r.copyDetails()
+				hasArrived = true
+			default:
+				if got, _ := r.Words(d, mesh.Vector{}); got != nil {
+					r.donor.read("lease")
+					want, at := r.donor.Get("lease").text, got.Version()
+					if got.Slice(at, 0, got.Len(at)) != want.Slice(at, 0, want.Len(at)) {
+						t.Fatalf("seed %d: it reads otherwise at %v", seed, at)
+					} else if got.IsEarly() {
+						earlyReads++
+					}
+				}
+			}
+		}
+		for _, result := range ended {
+			result.Then()
+		}
+		if !hasArrived {
+			r.copyDetails()
+		}
+		d := r.Get("lease")
+		r.Text(d, d.version)
+		if r.settle(); d.wanted {
+			t.Fatalf("seed %d: a reader of the whole text is never told to ask again", seed)
+		}
+		r.finishAndCompare()
+		r.save()
+		r.restart()
+		r.finishAndCompare()
+	}
+	if earlyReads < 100 {
+		t.Errorf("only %d reads met an early text", earlyReads)
+	}
+}
+
+// settleFirstConflict does so at both sites, if there is one.
+func (r returning) settleFirstConflict(id string) {
+	r.donor.read("lease")
+	whole := r.donor.Get("lease").text
+	for c := range whole.Freeze().Conflicts(whole.Version(), 0) {
+		for _, site := range []*rig{r.rig, r.donor} {
+			e := site.edit("lease", id, text.Patch{At: c.From, Delete: c.To - c.From, Insert: "price"})
+			e.Settles = &text.Settlement{ID: c.ID, From: c.From, To: c.To}
+			site.Apply(site.Get("lease"), e, nil, site)
+		}
+		break
+	}
 }
