@@ -156,7 +156,7 @@ func TestAnEarlyTextMakesRoomForTheWhole(t *testing.T) {
 func TestAnEarlyTextIsRightWhateverComesBeforeTheWhole(t *testing.T) {
 	t.Parallel()
 	earlyReads := 0
-	for seed := range uint64(60) {
+	for seed := range uint64(100) {
 		r, random := newReturning(t, false), rand.New(rand.NewPCG(seed, 0))
 		r.donor.tuning.MinReplay = 1 << 40 // It keeps the image that is being copied.
 		var ended []job.Result

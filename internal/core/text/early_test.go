@@ -111,3 +111,16 @@ func TestAnEarlyTextGivesNoConflictsAndNoImage(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEarlyTextGivesNoOldExcerpts(t *testing.T) {
+	d := New()
+	d.limits = new(*d.limits)
+	d.limits.excerptPageBytes = 1
+	for range 3 * pagesInPart {
+		write(d, Patch{Insert: "rent "})
+	}
+	f := earlyTextOf(t, d).Freeze()
+	if !isTooEarly(func() { f.AuthorsOfEdit("w:1", mesh.Vector{}) }) {
+		t.Error("it passed over the edits that it cannot name")
+	}
+}
