@@ -1,6 +1,7 @@
 package text
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -97,5 +98,76 @@ func TestTheLogOfLinesAndItsMemosAreBounded(t *testing.T) {
 	}
 	if edits, memos := len(d.lines.edits[0]), len(*d.lines.memos.Load()); edits > mostLineEdits || memos != 10 || d.LineMemo(first, "").CanKeep() {
 		t.Errorf("it lists %d edits and %d memos, or answers for a version that it has forgotten", edits, memos)
+	}
+}
+
+// The same law, through a text's whole life: it gains its first values, long pastes come and go, its log is trimmed, and it is swept, made cold and loaded again.
+func TestAMemoHoldsWhileItsTextAges(t *testing.T) {
+	t.Parallel()
+	shared, trimmed, cold := 0, 0, 0
+	for seed := range uint64(6) {
+		r, small := rand.New(rand.NewPCG(seed, 1)), defaultLimits
+		small.segmentBytes, small.leafSegments, small.leafBytes, small.blockLeaves, small.coldHistory.minWindow = 9, 8, 60, 4, 8
+		d, lines := newDoc(mesh.Vector{}, &small), strings.Repeat("some wörds, and a few more of them\n", 12)
+		d.Apply(&Edit{Patches: []Patch{{Insert: lines}}})
+		versions := []mesh.Vector{d.Version()}
+		add := func(e *Edit, site int) {
+			e.Site, e.Seen = mesh.Site(site), d.Version()
+			d.Apply(e)
+			versions = append(versions, d.Version())
+		}
+		check := func(v mesh.Vector) {
+			f := d.Freeze()
+			defer f.Release()
+			memo, want := f.LineMemo(v, "aside:"), linesAt(d, v)
+			if got, found := memo.Value(); found && got != want {
+				t.Fatalf("seed %d: %v has the lines\n%s\nbut the memo\n%s", seed, v, want, got)
+			} else if found {
+				shared++
+			}
+			memo.Keep(want, 1<<20)
+		}
+		recent := func() mesh.Vector { return versions[len(versions)-1-r.IntN(min(len(versions), 8))] }
+		for step := range 300 {
+			base := recent()
+			length := d.Len(base)
+			e := &Edit{Base: base, Key: r.Uint64(), Patches: []Patch{{At: length / 2, Insert: lines}}}
+			if length > 1000 {
+				e.Patches[0] = Patch{At: r.IntN(length / 2), Delete: length / 2}
+			} else if length > 200 && r.IntN(20) > 0 {
+				e = editOfLines(r, base, length)
+			}
+			if step < 20 {
+				e.Values = nil
+			}
+			add(e, r.IntN(mesh.Sites))
+			for ; step == 100 && len(d.lines.edits[0]) < mostLineEdits-5; versions = versions[len(versions)-8:] {
+				add(&Edit{Base: d.Version(), Values: &Values{Writes: []Write{{"aside:filler", "1"}}}}, 0)
+			}
+			from := d.lines.from
+			switch oldest := versions[max(0, len(versions)-8)]; {
+			case step%20 == 19 && seed%2 == 0:
+				d.Settle(oldest)
+			case step%20 == 19 && step > 200:
+				d.KeepInMemoryFrom(versions[len(versions)-3])
+				image := d.Freeze().Encode()
+				if seed == 1 {
+					var err error
+					if d, err = decode(bytes.NewReader(image), &small); err != nil {
+						t.Fatal(err)
+					}
+				}
+			}
+			for d.Tidy() {
+			}
+			v := recent()
+			cold += bit(d.IsCold(v))
+			check(v)
+			check(d.Version())
+			trimmed += bit(step > 100 && step < 200 && from[0] > mostLineEdits/2)
+		}
+	}
+	if shared < 1500 || trimmed == 0 || cold == 0 {
+		t.Errorf("only %d versions found a memo, %d a trimmed log, and %d were cold", shared, trimmed, cold)
 	}
 }
