@@ -1,7 +1,7 @@
 # The state
 
-Release 0.4 is finished. It adds matters, caps and bills, events, search, continuous backups and proxies, and it raised the ceilings by using more cores.
-**It did not make an edit cheaper, and nearly every aim for speed is missed.**
+Release 0.4 adds matters, caps and bills, events, search, continuous backups and proxies, and it raised the ceilings by using more cores.
+**It did not make a plain edit cheaper, and nearly every aim for speed is missed.** A first build of it, 5579637a, had losses and wrong answers that are now mended.
 
 The figures are in two places: [one machine, beside earlier builds and other systems](../docs/performance.md), and [twelve machines](measurements/firm-for-ten-minutes.md).
 
@@ -9,33 +9,35 @@ The figures are in two places: [one machine, beside earlier builds and other sys
 
 The [known issues](../docs/known-issues/README.md) have the rest.
 
-1. **Two ways to a loss remain.** One needs two bad disks and a fast clock, and is by reading only: [given-up disks](bugs/0.4/given-up-disks.md). The other, `proxy-dots-1`, needs a proxy that decodes paths, and an old hostile ID or no security.
-2. **Wrong answers that nothing flags:** `early-clients`, in the middle of an upgrade; `caps-1` and `caps-2`, by which a cap can be passed for a day. A `PUT` of a matter replaces all its settings, so a misspelt `restricted` lifts the restriction.
-3. **One machine's loss under Firm costs its site seconds, for up to a minute** (`busy-takeover-1`), where the aim is one second. The neighbours copy whole histories while they serve. The load had a fault of its own in that run, since mended. **Begin here.**
-4. **Firm holds 50,000 edits/s, but is not flat.** In ten minutes a node's CPU rose by a fifth and the typical wait doubled. Edits mostly wait for votes. Calm texts that shelve still merge each edit twice.
-5. **One large document takes more memory than in 0.3.1:** a live heap of 372 MB against 280, in one run, and untraced. **Nor is memory quite flat.** At a small budget the live heap gained 1 MB a minute, untraced. `many-agents` has no bound.
-6. **Formatted text is much slower than the plain text that we measure.** An edit that types "clause N" counts every paragraph (`read.unrecordedAmong`), which was 23% of a node in one profile.
-7. **Not traced:** one Day run under the race detector on starved cores left 69 edits unanswered; one starved run had 72 reads stale by 1 to 2 s; `ledger-handoff-1`; one failure of `TestBugARepeatedDecisionThatTheHistoryLacksTooIsRefused`, which 34 more runs did not repeat; [stalls of up to a second](measurements/has-hot-got-slower.md#on-a-quiet-machine) in one document beyond its ceiling.
-8. **Smaller things:** a blank node trusts its format for a suggester's share (`policy/offer.go`); a document forgets places beyond 1,000 readers; `set-aside-1` fails about one seed in 1,000.
+1. **What is left of the wrong answers is in [the limits](../docs/limits.md).** A machine that a site left under an earlier build, 5579637a included, has [no leaps](bugs/0.4/given-up-disks.md), so to return to it after a second bad disk can still lose edits. With two bad disks, a paused process that returns can give a lost version's name to another text.
+   `proxy-dots-2` needs a proxy that decodes paths. A matter's `PUT` that leaves out `restricted` lifts the restriction, unless the field is only misspelt.
+2. **TAKEOVER**
+3. **Firm holds 50,000 edits/s, but is not flat.** In ten minutes a node's CPU rose by a fifth and the typical wait doubled. Edits mostly wait for votes. Calm texts that shelve still merge each edit twice.
+4. **One busy document** is limited by the text's jobs, and [may still stall](decisions/at-the-ceiling.md) beyond its ceiling. A busy node with over 4 GiB now keeps about 400 MB more garbage, which was not timed by itself.
+5. **Memory.** [A flood's window](decisions/early-texts.md) cannot fit in 80 MB, and Peak's needs the settled rivals on the disk. At a small budget the live heap gained 1 MB a minute, untraced. `many-agents` has no bound.
+6. **Formatted text is slower than the plain text that we measure.** The first search or typed reference after a new line or any formatting counts every paragraph; [later ones share that count](decisions/kept-counts.md).
+7. **Not traced:** one starved run of Peak had some 64 edits a site "applied but not charged", which [fits requests that came after the ledger was read](measurements/check-of-the-last-waits.md); one Day run under the race detector on starved cores left 69 edits unanswered; one starved run had 72 reads stale by 1 to 2 s; `ledger-handoff-1`; `lossy-lapse-1`; one failure of `TestBugARepeatedDecisionThatTheHistoryLacksTooIsRefused`.
+8. **Smaller things:** a blank node trusts its format for a suggester's share (`policy/offer.go`); a document forgets places beyond 1,000 readers; the simulator's check at a view's start overlooks one lost entry a log, which only its final audit sees; today's clients take a node of 5579637a for one of 0.3.
 
 ## What is left of each piece of work
 
 | work | done | missed, or not done |
 | --- | --- | --- |
-| One document | [loans, inquiries and lanes](decisions/one-busy-document.md); [plans in jobs](decisions/plans-in-jobs.md); [sieves](decisions/sieves.md); [details on disk](decisions/details-on-disk.md) | The ceiling, the tails, and half the CPU: [profiles and rooflines](measurements/day-and-peak-in-0.4.md). The text is not sent before its history. The ring log is untried. No run of five minutes or an hour. |
-| A firm | [overlapping cycles](decisions/as-few-threads.md); [shelved versions](decisions/shelved-versions.md); [moves that settle](decisions/settling.md); [busy texts stay whole](decisions/busy-texts-stay-whole.md) | 25 ms, which a bare echo between the same machines misses too. 100,000 edits/s was carried only for 45 s, [earlier](measurements/where-the-time-goes.md). 90% under overload is not shown. The fill ran at an eighth of its rate. |
-| Failures | [both faults of the links](decisions/links-on-quic.md); slow disks stand aside; clients leave silent nodes; `status` prices an override; one standing for a disk | [The table of waits](measurements/waits-again.md) was not at Peak. Rows I and J miss 2 s, and F and K are worse. `witness-1`, `one-wipe-waits`, `K30`, `K33`, `K34`, `known-32`, `lines-1`, `lines-4`. |
+| One document | [loans, inquiries and lanes](decisions/one-busy-document.md); [plans in jobs](decisions/plans-in-jobs.md); [sieves](decisions/sieves.md); [kept counts](decisions/kept-counts.md); [details on disk](decisions/details-on-disk.md); [early texts](decisions/early-texts.md); [votes before requests](decisions/at-the-ceiling.md) | The ceiling, the tails, and half the CPU: [profiles and rooflines](measurements/day-and-peak-in-0.4.md). A site that kept running gets no early text. The ring log is untried. No run of five minutes or an hour. |
+| A firm | [overlapping cycles](decisions/as-few-threads.md); [shelved versions](decisions/shelved-versions.md); [moves that settle](decisions/settling.md); [busy texts stay whole](decisions/busy-texts-stay-whole.md); [warming in turns](decisions/warming-in-turns.md) | 25 ms, which a bare echo between the same machines misses too. 100,000 edits/s was carried only for 45 s, [earlier](measurements/where-the-time-goes.md). 90% under overload is not shown. The fill ran at an eighth of its rate. |
+| Failures | [both faults of the links](decisions/links-on-quic.md); slow disks stand aside; clients leave silent nodes; `status` prices an override; one standing for a disk | Of [the table of waits](measurements/waits-again.md), only rows F, I and J were taken at Peak. I meets 2 s. J takes 2.0 to 2.8 s with a neighbour, and 9 to 13 without. A heal under 5% loss misses 3 s. `witness-1`, `one-wipe-waits`, `K30`, `K33`, `K34`, `known-32`, `lines-1`, `lines-4`. |
 | Cold documents | [the list's index](decisions/list-index.md); returns by the index of changes; imports on all nodes | [At ten million](measurements/ten-million.md), lists, a return and an erasure miss their aims. 84 files a second, against 200. `K39`. A shard still has a cap, of a million documents. |
 | Backups | [continuous, and checked](measurements/check-of-continuous-backups.md) | A provider's own S3, and bases of many gigabytes, are untried. |
-| Matters and caps | [all four steps, checked](measurements/check-of-caps.md) | 100,000 matters take 80 MB, against 50. Caps cost 0.6 to 8.4% of CPU, against 5, and wait for every shard (`caps-3`). Some of the providers' newest fields are refused. |
+| Matters and caps | [all four steps, checked](measurements/check-of-caps.md); [hard through upgrades and restores](decisions/caps.md) | 100,000 matters take 19 to 33 MB at a start, but 53 to 84 while a blank disk copies them. Caps can still wait for another shard (`caps-3`). Some of the providers' newest fields are refused. |
 | Events and search | [all three steps, checked](measurements/check-of-search.md) | Under Firm the index falls behind, and says so. Ten million documents would take hours to index. The cost with Needs me polled was cut from 6%, and not measured again. |
 | The release | nginx, `dev --secure`, metrics by route, the short manual | The dashboard's queries are tested, but it was never opened in Grafana. Six of the awkward things are known issues. |
 
 ## What to build on
 
-- **Format 13 is closed with this release.** Name the released commit, and keep its sample. The next change of layout or meaning needs format 14: [how](../docs/formats.md).
+- **Format 13 closes with this release.** Stores of 5579637a must open too. Name the released commit, and keep its sample. The next change of layout or meaning needs format 14: [how](../docs/formats.md).
 - **Shards step on several goroutines.** Whatever replicas share must be safe for that, and touching another shard's document needs `PauseOthers`.
 - **Any text may have its old versions on the disk.** Ask `IsCold` before using a base in a step.
+- **A text may be early,** and then panics if it is asked for its conflicts' details. Read with `Whole` for those.
 - **A version that a client has been told binds later reads** (`Show`). Background readers, such as the index of words, must not set that.
 - **`quillmesh_edit_phase_seconds`** says where edits wait.
 - **Rights** are decided in `access.Table.decide`.
@@ -60,6 +62,8 @@ Not run: `make sim`, `make soak`, `make performance` in one piece, Word itself, 
 
 - **A whole run of the tests needs the whole machine,** for over half an hour. Beside other work it takes half as long again, and fails timed tests. Shortening it is overdue.
 - **Keep the main branch at a commit that has passed,** and gather work on another. Two stages' work waited because of ten failing tests.
-- `make mutants` is some tens of core-hours: each of 345 mutants is built, and each survivor runs 2,000 seeds of twenty kinds.
+- `make mutants` is about three core-hours, nearly all for [two redundant mutants](decisions/mutants.md). `make model` is about five. Start both on idle cores, and not beside the tests.
+- **Have every step attacked before it lands.** The last checks found [two permanent outages](measurements/check-of-the-last-wrong-answers.md), [a loss](measurements/check-of-the-last-waits.md) and [a passed cap](measurements/check-of-the-carry.md) in new work that had passed its own tests.
 - The quiet machine takes one benchmark at a time, and its host is sometimes starved. Look at how long its cores waited before you believe a run.
+- Filling ten million documents on the quiet machine took over 15 minutes, and was cut off. Plan for that.
 - For Firm on separate machines, use three load machines a site. Checking the ledger of a ten-minute run takes five minutes more.
