@@ -65,7 +65,7 @@ So warming helps where the texts are the work, and is not enough where there is 
 
 ## Left
 
-- **Twelve machines at 50,000 edits/s were not run again.** Their histories were over twenty times as long as these.
+- **It is not enough [on twelve machines](../measurements/firm-for-ten-minutes.md#the-third-run) at 50,000 edits/s,** where a fault still costs seconds for a minute. Their histories were nearly twenty times as long as these.
 - A watcher of a frozen node still takes up to 1.2 s, and took 1.3 in one run with cut links, of which 0.7 s go before its client [gives the node up](silent-nodes.md), and longer if that node has lately been slow.
 - A full copy takes about half as long again while edits are late, and until then its history has only two copies.
 - One late node at another site slows every copy, whether or not it is a donor.

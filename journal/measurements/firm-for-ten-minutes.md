@@ -86,3 +86,83 @@ A queue now takes connections as they come free, and the machines wait for each 
 3. Is nothing lost when every machine loses its power at once? The pause between syncs has changed, and the last such run ended in the load's own failure.
 
 **The smallest cluster** is the same as before: the load needs the twelve nodes, and its descriptors need nine load machines.
+
+**The aim is missed by far, and nothing was lost.** One run of 9bc88e70, with security on, for 570 s and 28.5 million edits. All nine load machines passed every check.
+
+    quillmesh-lab bench node-failure --scale 1 --rate 50000 --duration 280s --from SITE --parts 3 --part N --meet NAME --own-ledger
+
+This load gives up no edit, where the second run's gave up those that had no connection within a second. So the two runs' waits cannot be compared, and these include the queue in the load.
+At 294 s, the host of the 3 MB contract at Varnholm was cut off and lost its power and its seal. It started again 41 s later. At 454 s a node of Kestrel Bay, with 18 shards, was frozen for 12 s.
+
+### Before the faults
+
+| seconds | 5-145 | 149-194 | 195-224 | 225-269 | 270-292 | 380-452, between the faults |
+| --- | --- | --- | --- | --- | --- | --- |
+| most cores that a host took from a node, of 8 | 3.5, from 110 s | 3.5 | 2.2 | 3.6 | 1.5 | 0.6 |
+| seconds in which some edit waited over 1 s | not kept | 36 of 46 | 0 of 30 | 41 of 45 | 5 of 23 | 15 of 73 |
+| the slowest edit, ms | 11,745 | 10,554 | 986 | 10,186 | 1,942 | 1,635 |
+
+Over the first 145 s the load machines had 49,800 edits/s acknowledged, with a typical wait of 23 to 32 ms above the floor. Their slowest 1% took 291 to 4,648.
+For the first 110 s no host took more than 0.2 cores from a node, and the slowest 1% of a sampled second mostly took 50 to 200 ms. A node used 2.8 to 4.3 cores, and about one more went to the tunnels.
+
+Twice a host starved a node, which faltered. Its neighbours then took 11 and 10 shards from it, and gave about half back within a minute. **So the cluster was not steady, and even its quiet stretches miss the aim.**
+
+### The two faults
+
+The longest wait, in ms, of the edits that were due in each second after the fault. Edits include the floor, and watchers are above the one-way delay. The seconds may be out by two.
+
+| second | power cut: edits at its site | elsewhere | watchers | freeze: edits at its site | elsewhere | watchers |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0 | 2,958 | 572 | 3,344 | 490 | 504 | 2,716 |
+| 1 | 2,871 | 611 | 3,098 | 2,564 | 1,546 | 3,331 |
+| 2 | 836 | 737 | 2,098 | 2,883 | 4,040 | 4,026 |
+| 3 | 1,068 | 512 | 1,098 | 3,418 | 3,427 | 3,512 |
+| 4 | 1,230 | 752 | 964 | 3,162 | 4,848 | 6,009 |
+| 5 | 1,640 | 620 | 1,394 | 3,425 | 6,478 | 6,508 |
+| 6 | 2,470 | 564 | 2,158 | 4,423 | 7,547 | 9,386 |
+| 7 | 7,060 | 868 | 6,326 | 3,464 | 2,909 | 10,588 |
+| 8-12 | 18,377 | 10,660 | 14,766 | 20,123 | 27,018 | 26,844 |
+| 13-19 | 15,183 | 8,080 | 14,991 | 11,162 | 38,136 | 37,913 |
+| 20-29 | 18,109 | 4,977 | 17,146 | 26,824 | 36,666 | 32,637 |
+| 30-40 | 12,993 | 1,994 | 9,230 | 26,526 | 22,055 | 21,212 |
+| 41-49 | 11,780 | 4,685 | 8,955 | 16,970 | 2,890 | 16,232 |
+| 50-59 | 10,468 | 7,374 | 9,757 | 9,677 | 3,858 | 9,594 |
+| 60-69 | 5,232 | 7,317 | 5,723 | 2,797 | 2,443 | 3,916 |
+| 70-79 | 3,384 | 997 | 3,436 | 1,858 | 1,923 | 2,616 |
+| 80-89 | 2,527 | 875 | 2,112 | 1,762 | 1,261 | 3,459 |
+
+| | power cut | freeze |
+| --- | --- | --- |
+| the neighbours hosted its shards after | 4 to 5 s | 4 to 5 s |
+| they had all the history after | 82 s | 73 s |
+| the fewest edits acknowledged within a second or two, of a sampled second's 50,000 | 37,700 | 36,600 |
+| cores that the hosts took meanwhile | up to 1.2 of a neighbour | up to 1.6 of a node at Northmoor, and 0.1 of a neighbour |
+
+- **The worst waits began 7 to 8 s after each fault,** when the shards already had new hosts, and lasted for about a minute.
+- **Other sites suffered too.** The slowest edit of the run, 38 s, was Northmoor's, where no fault was made. One node there answered `overloaded` 16,000 times in 15 s after the freeze. Its host was taking 1.2 cores as that began.
+  Every such edit was sent again and acknowledged, so none was refused for good.
+- **The neighbours ran out of cores.** They had 1.6 to 2.6 idle before, and about 1 after. Resident memory went from about 3 GB to between 7 and 9.5.
+- **Their commits slowed** from 2 or 3 ms to between 50 and 1,160, as means over 5 s. The kernel showed almost no waiting for the disk. We did not find what a commit waited for.
+- **One part of the copying does not yield.** We took profiles of 3 s at two neighbours. Seven seconds after the freeze, loads of texts were 10 and 13% of their CPU.
+  After 22 s, `Puller.checkDisk` was 15 and 22%, and handshakes 6%. It opens an iterator for each chunk to ask whether it is here, as a quick job, and `Yield` paces only the requests that follow. That is a lead, and no proof of the cause.
+
+So the mends that held at 6,000 edits/s are not enough at 50,000, on nodes that start with two cores to spare.
+
+For 237,000 edits no watcher named the edit, since it was sent a catch-up in their place. The texts and the ledger vouch for those. The checks took five and a half minutes, and each load machine's read of the ledger was broken off once, as it stopped reading.
+
+### Slow disks
+
+**We saw no move that a slow disk caused.** One neighbour said for 11 s that its disk was slow, 42 s after the cut, and gave up no shard meanwhile.
+The two bursts before the faults were takeovers: their histories were copied afterwards, which a handoff does first. Five other moves before the cut, of one shard each, look like moves for load.
+
+That is a weak answer. An early drain writes no line in the log, and neither does a copy that is begun and dropped. Two neighbours' commits averaged over 0.4 s for a while, so such copies may have added to their work.
+
+### Every machine loses its power, again
+
+A new cluster on the same machines, at 20,000 edits/s in 10,000 documents, for 85 s and 1.7 million edits. All twelve nodes lost their unsynced writes and their seals at once, and were started about 3 s later.
+**All nine load machines passed every check: no acknowledged edit was lost or doubled, and the texts and the ledgers agreed.**
+
+Nine nodes helped to acknowledge edits within 3.1 s of their start, and the last within 6.2. Its host was taking 2.4 of its cores.
+The slowest edit took 29 s, and we did not trace it. No edit that was due over 12 s after the loss waited more than 0.7 s.
+
+We held the 21 machines for 21 minutes.
