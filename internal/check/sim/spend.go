@@ -165,7 +165,7 @@ func (w *World) auditSpend(p *process) {
 			if !hold.Owed {
 				continue // An agent may have reserved under a call's ID.
 			}
-			if hold.Expires.Before(wallStart.Add(w.now-2*time.Second)) {
+			if hold.Expires.Before(wallStart.Add(w.now - 2*time.Second)) {
 				w.failf("spend: %s expired at %v, and is not charged", hold.ID, hold.Expires)
 			}
 			charged[hold.ID] = hold.Tokens
