@@ -90,3 +90,4 @@ Each is a record of one build. The fixes that it led to stand, but its figures a
 - [The last wrong answers](check-of-the-last-wrong-answers.md): leaps over an override, a debt that was never paid, and a lone site taken for a drill.
 - [The carry](check-of-the-carry.md): room that two sites could both spend, and an oracle that excused too much.
 - [The last waits](check-of-the-last-waits.md): a text that waited to be warmed and overwrote later edits, and ledgers that differed only by the probes.
+- [Counts and queues](check-of-counts-and-queues.md): no wrong answer, and a wrong sieve that `verify` cannot see.
