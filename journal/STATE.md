@@ -18,7 +18,7 @@ The [known issues](../docs/known-issues/README.md) have the rest.
 5. **Memory.** [A flood's window](decisions/early-texts.md) cannot fit in 80 MB, and Peak's needs the settled rivals on the disk. With early texts a site has its own copy far sooner, but [a node takes 40 to 60 MB more](measurements/figures-of-0.4.md), which is untraced. At a small budget the live heap gained 1 MB a minute, untraced. `many-agents` has no bound.
 6. **Formatted text is slower than the plain text that we measure.** The first search or typed reference after a new line or any formatting counts every paragraph; [later ones share that count](decisions/kept-counts.md).
 7. **Not traced:** one starved run of Peak had some 64 edits a site "applied but not charged", which [fits requests that came after the ledger was read](measurements/check-of-the-last-waits.md); one Day run under the race detector on starved cores left 69 edits unanswered; one starved run had 72 reads stale by 1 to 2 s; `ledger-handoff-1`; `lossy-lapse-1`; one failure of `TestBugARepeatedDecisionThatTheHistoryLacksTooIsRefused`.
-8. **Smaller things:** a blank node trusts its format for a suggester's share (`policy/offer.go`); a document forgets places beyond 1,000 readers; the simulator's check at a view's start overlooks one lost entry a log, which only its final audit sees; `verify --tools` searches only for a space, so it cannot see a wrong sieve; today's clients take a node of 5579637a for one of 0.3.
+8. **Smaller things:** a blank node trusts its format for a suggester's share (`policy/offer.go`); a document forgets places beyond 1,000 readers; the simulator's check at a view's start overlooks one lost entry a log, which only its final audit sees; `verify --tools` searches only for a space, so it cannot see a wrong sieve; a list of conflicts that meets a damaged chunk gets one 500; today's clients take a node of 5579637a for one of 0.3.
 
 ## What is left of each piece of work
 
