@@ -14,7 +14,7 @@ A reader would get the same if its text left memory, was loaded again, and had a
 
 ## What held
 
-Three real processes had a document of 8,000 to 30,000 large edits, on lines of 1 to 1.5 MB/s. One site came back, nearly always blank, under 18 kinds of read, a watcher, and edits of each mode, some sent to two sites at once. There were also decisions, comments and reverts.
+Three real processes had a document of 8,000 to 35,000 large edits, on lines of 1 to 1.5 MB/s. One site came back, nearly always blank, under 18 kinds of read, a watcher, and edits of each mode, some sent to two sites at once. There were also decisions, comments and reverts.
 Afterwards each acknowledged edit was there once, and the sites had the same text, conflicts, suggestions and comments.
 
 | check | |
@@ -26,9 +26,9 @@ Afterwards each acknowledged edit was there once, and the sites had the same tex
 | The race detector, on the returning process and on the new tests | nothing |
 | Evictions, warming, restarts, saves and late jobs between the two steps: a new test, run on 3,000 seeds | held |
 | Images, sweeps and checkpoints beside old readers of excerpts, 100,000 edits | held |
-| Fresh seeds of nine of the simulator's tests | held, with the mended oracle |
+| Fresh seeds of eight of the simulator's tests | held, with the mended oracle |
 | Eleven lines of the change, each taken out | Ten fail a test, three of them shown by tests that this check added. The one in `remakeIfDue` fails none. |
 
-**The rig was wrong twice.** It compared the field `site` between sites. And it settled the conflict that held its own marks, and then missed them: so the first run's later rounds could not show a loss of those. With that mended, two runs with a settlement lost nothing.
+**The rig was wrong twice.** It compared the field `site` between sites. And it settled the conflict that held its own marks, and then missed them: so the first run's later rounds could not show a loss of those. With that mended, the rounds with a settlement, a kill and a long cut were made again, and lost nothing. That with a killed donor was not.
 
 **Not checked:** sites of several nodes, an override during a copy, and structured documents. The simulator's texts are too small to leave excerpts on the disk.

@@ -245,3 +245,27 @@ func (r returning) settleFirstConflict(id string) {
 		break
 	}
 }
+
+func TestAnEarlyTextStaysWhenAnImageFallsDue(t *testing.T) {
+	r := newReturning(t, false)
+	r.words()
+	d := r.Get("lease")
+	d.needsImage = true
+	r.activate(d)
+	if r.settle(); !d.HasEarlyText() {
+		t.Error("it was given up")
+	}
+}
+
+func TestARecordThatLeavesMemoryTakesTheLoadOfItsEarlyTextAlong(t *testing.T) {
+	r := newReturning(t, false)
+	d := r.Get("lease")
+	r.Words(d, d.version)
+	r.StartJobs()
+	r.clock.Instant = r.clock.Instant.Add(2 * r.tuning.IdleAfter)
+	r.SetTime(r.clock)
+	r.Evict()
+	if r.settle(); r.byName["lease"] != nil || r.node.Used() != 0 {
+		t.Errorf("its record is kept: %v, and %d bytes are counted", r.byName["lease"] != nil, r.node.Used())
+	}
+}
