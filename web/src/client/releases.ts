@@ -1,14 +1,18 @@
 // A node of release 0.3 ignores what it does not know, and would answer as if there were no such filter, or drop a comment's mentions.
 // So a request that depends on something newer goes by a path which such a node does not have. It then does nothing, and another is asked.
 import { Problem } from "../api/protocol";
-import type { Call } from "./link";
 
 const sinceThisRelease = "/v1/since-0.4/";
 
 /** Matches "name=value". The Go and Python clients have the same, and internal/check/clients holds all three to it. */
 const newParameter = /^(matter|month|needs|replies|check_structure)=.|^order=(title|changed)$|^by=.*(matter|for)|^from=seen$/;
 
-export function pathToSend(path: string, { query = {}, body }: Call): string {
+interface Asked {
+  query?: Record<string, string | number | boolean | undefined>;
+  body?: unknown;
+}
+
+export function pathToSend(path: string, { query = {}, body }: Asked): string {
   const isNew =
     /\/(suggestions|comments|turns|reservations)\/.*%7F/.test(path) || // See idInPath.
     !!(body as { mentions?: string[] } | undefined)?.mentions?.length ||
