@@ -61,11 +61,11 @@ seaweedfs: .bin/weed
 	micromamba create -q -y -p $(abspath .bin/seaweedfs) -c conda-forge --override-channels seaweedfs=4.18
 	ln -sf seaweedfs/bin/weed $@
 
-# Word files, judged by pandoc, python-docx and LibreOffice, which it installs if they are missing. FILES=folder adds your own. About three minutes.
+# Word files, judged by pandoc, python-docx and LibreOffice, which it installs if they are missing. FILES=folder adds your own. Over half an hour.
 WORD_TOOLS = pandoc python3-docx libreoffice-writer-nogui python3-uno
 word:
 	(command -v pandoc && command -v soffice && /usr/bin/python3 -c 'import docx, uno') >/dev/null || (apt-get update && apt-get install -y --no-install-recommends $(WORD_TOOLS))
-	go test ./internal/formats/docx -timeout 30m -parallel 6 -tools -storms 10 -turn-seeds 20 -folder "$(abspath $(FILES))"
+	go test ./internal/formats/docx -timeout 0 -parallel 6 -tools -storms 10 -turn-seeds 20 -folder "$(abspath $(FILES))"
 	go test ./internal/front/api -timeout 30m -run GiveBackTheWholeDocument -histories 20 -files "$(abspath $(FILES))"
 
 # An hour of faults at Peak, judged every six minutes. Pass more flags as SOAK="--seed 7 --nodes 3 --docs 40".

@@ -63,7 +63,7 @@ Not run: `make sim`, `make soak`, `make performance` in one piece, Word itself, 
 
 - **A whole run of the tests needs the whole machine,** for over half an hour. Beside other work it takes half as long again, and fails timed tests. Shortening it is overdue.
 - **Keep the main branch at a commit that has passed,** and gather work on another. Two stages' work waited because of ten failing tests.
-- `make mutants` is about three core-hours, nearly all for [two redundant mutants](decisions/mutants.md). `make model` is about five. Start both on idle cores, and not beside the tests.
+- `make mutants` is about three core-hours, nearly all for [two redundant mutants](decisions/mutants.md). `make model` is over five. Start both on idle cores, and not beside the tests.
 - **Have every step attacked before it lands.** The last checks found [two permanent outages](measurements/check-of-the-last-wrong-answers.md), [a loss](measurements/check-of-the-last-waits.md) and [a passed cap](measurements/check-of-the-carry.md) in new work that had passed its own tests.
 - The quiet machine takes one benchmark at a time, and its host is sometimes starved. Look at how long its cores waited before you believe a run.
 - Filling ten million documents on the quiet machine took over 15 minutes, and was cut off. Plan for that.
