@@ -1,6 +1,6 @@
 # The figures of 0.4
 
-Status: most targets are missed. [The page of figures](../../docs/performance.md) has the medians. Every run is in [the result files](../../perf/results), in the order in which it was made. No run failed a check, and none was dropped or repeated.
+Status: most targets are missed. [The page of figures](../../docs/performance.md) has the medians. [The result files](../../perf/results) have the latest runs of each build and scenario. [A second sitting](#the-second-sitting) replaced some of the first, which the next four sections describe. No run failed a check, and none was dropped or repeated.
 
 ## Method
 
@@ -48,3 +48,43 @@ Rounds 1, 2 and 3. Times are p99s, in ms above the floor.
 - **20,000 edits/s on an aged text** has a shorter tail than in 0.3.1, for a quarter more cores. The first build needs fewer than either.
 - **No build carried 50,000 edits/s in one document,** even in the quiet round. The load program was itself seconds late in all those runs, so they do not tell the nodes' ceiling from the machine's. An earlier build of 0.4 came closer: see [whether the ceiling fell](has-hot-got-slower.md).
 - **Hocuspocus fell behind at 3,000 edits/s,** where [an earlier run](figures-after-the-rebuild.md), on other machines, at times carried 4,000. We did not find why. It shared this machine with the other systems.
+
+## The second sitting
+
+The same steps, on two fresh machines, beside 624dc21e. The aged part measured 9bc88e70, and the part with new documents c4871604. Every run passed its checks, and none was dropped or repeated.
+
+For lack of time, a0fbfdc was not played (a variant took its ten cores in the ageing), nor was `hot` on 624dc21e. A time limit, set beforehand, ended the second part after the first run of its third round.
+
+| the host's wait, s (the round's length) | round 1 | round 2 | round 3 |
+| --- | --- | --- | --- |
+| aged: 624dc21e | 9 (97) | 1 (93) | 1 (93) |
+| aged: the new build and its variant | 4 (154) | 2 (149) | 6 (153) |
+| new documents: 624dc21e | 149 (113) | 133 (116) | 0 (51) |
+| new documents: the new build and its variant | 191 (214) | 48 (207) | |
+
+The aged part was quiet. The other was starved, but for the last Day of 624dc21e, which was its best by far.
+
+The aged variant lacks the merge 2633b190 ([early texts](../decisions/early-texts.md)), and aged its own store. The other lacks 8e9e260c, which keeps level 0 deep. Times are in ms.
+
+| | 624dc21e | the new build | the variant |
+| --- | --- | --- | --- |
+| Peak with TLS: p99 | 9.31; 8.87; 7.50 | 7.65; 7.09; 7.87 | 8.02; 6.57; 7.02 |
+| the same: seen, p99 | 12.4; 12.4; 11.4 | 10.6; 10.3; 10.7 | 11.0; 10.2; 10.3 |
+| the same: cores | 1.24; 1.25; 1.16 | 1.30; 1.20; 1.20 | 1.26; 1.16; 1.21 |
+| the same: resident, MB | 443; 434; 444 | 461; 455; 458 | 420; 401; 416 |
+| a site returns: current in | 27,965 | 13,866 | 37,798 |
+| the same: live heap, MB | 360 | 420 | 362 |
+| the same: resident above idle, MB | 732 | 928 | 869 |
+| 20,000 edits/s: p99 | 51.6; 38.5; 41.2 | 31.2; 30.3; 35.2 | |
+| the same: resident, MB | 1,114; 1,156; 1,135 | 1,776; 1,751; 1,602 | |
+| Day: p99 | 82.1; 46.2; 28.1 | 19.9; 21.0 | |
+| many documents: p50 | 1,264; 168 | 16.7; 20.2 | 21.4; 20.7 |
+| the same: p99 | 2,504; 437 | 64.5; 314 | 186; 159 |
+| the same: cores | 4.59; 4.50 | 5.93; 6.17 | 6.03; 6.01 |
+| 50,000 offered: acknowledged a second | | 38,983; 49,177 | |
+| the same: p99 | | 7,213; 399 | |
+| the same: longest gap | | 200; 103 | |
+
+- **Early texts do not measurably lengthen Peak's tail:** the median is 0.6 ms higher, and the ranges overlap. They brought a site back in 14 s for 38, in one run.
+- **That merge saved no memory here.** Peak held about 40 MB more in every run, and the heap with a site away was 58 MB larger in its one run. That heap varies: 624dc21e had 280 MB in the first sitting and 360 in this.
+- **A deep level 0 shows neither gain nor harm** in two short, starved pairs, which disagree.
