@@ -14,7 +14,7 @@ The [known issues](../docs/known-issues/README.md) have the rest.
 2. **At 50,000 edits/s on twelve machines, a lost machine still costs up to 38 s, for about a minute, and at other sites too** (`busy-takeover-1`). The aim is one second, which edits meet [at 6,000](decisions/warming-in-turns.md). Nothing was lost.
    The worst comes after the takeover. [The leads](measurements/firm-for-ten-minutes.md#the-third-run) are that `transfer.Puller.checkDisk` is not paced, and that the neighbours' commits slow to a second. **Begin here.**
 3. **Firm holds 50,000 edits/s, but is not flat.** In ten minutes a node's CPU rose by a fifth and the typical wait doubled. Edits mostly wait for votes. Calm texts that shelve still merge each edit twice.
-4. **One busy document** is limited by the text's jobs, and [may still stall](decisions/at-the-ceiling.md) beyond its ceiling. A busy node with over 4 GiB now keeps about 400 MB more garbage, which was not timed by itself.
+4. **One busy document** is limited by the text's jobs, and [may still stall](decisions/at-the-ceiling.md) beyond its ceiling. A busy node with over 4 GiB keeps 400 to 600 MB more garbage than 5579637a did, and that change was not timed by itself.
 5. **Memory.** [A flood's window](decisions/early-texts.md) cannot fit in 80 MB, and Peak's needs the settled rivals on the disk. With early texts a site has its own copy far sooner, but [a node takes 40 to 60 MB more](measurements/figures-of-0.4.md), which is untraced. At a small budget the live heap gained 1 MB a minute, untraced. `many-agents` has no bound.
 6. **Formatted text is slower than the plain text that we measure.** The first search or typed reference after a new line or any formatting counts every paragraph; [later ones share that count](decisions/kept-counts.md).
 7. **Not traced:** one starved run of Peak had some 64 edits a site "applied but not charged", which [fits requests that came after the ledger was read](measurements/check-of-the-last-waits.md); one Day run under the race detector on starved cores left 69 edits unanswered; one starved run had 72 reads stale by 1 to 2 s; `ledger-handoff-1`; `lossy-lapse-1`; one failure of `TestBugARepeatedDecisionThatTheHistoryLacksTooIsRefused`.
@@ -49,13 +49,13 @@ The [known issues](../docs/known-issues/README.md) have the rest.
 
 | check | result |
 | --- | --- |
-| `.ci/run`, from a new clone | ab4ac449b: 5,189 passed and none failed, in 32 minutes. Only the journal has changed since. An earlier run on a crowded machine had eight failures. Six were mended, and two were put down to the crowding: a slow export, and a watch that was sent a catch-up. |
-| `make word` | The command ran out of its 30 minutes on a crowded machine, with no failure. Its Word tests then all passed, in twelve parts. Its test of the API got 503s at the lowest priority, and passed on idle cores. |
-| A record under faults, with security, node groups, caps and events | [No loss, leak, overspend or wrong answer in 690,000 edits](measurements/check-of-the-release.md), and six planted faults were caught. The machine was crowded, so the time limits are not shown, and three runs failed on them. One later change, to how a healed site borrows a text, is not covered. |
+| `.ci/run`, from a new clone | 9bc88e70, on a crowded machine: 5,322 passed and 8 failed. Two were mended: an edit's allocations, and a circle of imports. Six were timed or loaded tests on starved cores. Two of those miss 3 s by a little whenever cores are short: `TestAResetDuringAReturnCostsLittle` and `TestALostRequestForChunksIsRepeatedInTime`. |
+| `make word` | It twice ran out of its 30 minutes on a crowded machine, with no failure, and now has no limit. For 5579637a its tests passed in parts. |
+| A record under faults | For 5579637a, with security, node groups, caps and events: [no loss, leak, overspend or wrong answer in 690,000 edits](measurements/check-of-the-release.md). [Since then](measurements/check-of-counts-and-queues.md), in separate runs: nothing wrong, and planted faults were caught. Both were on a crowded machine, and failed time limits, so those are not shown. |
 | Every machine loses power | [Nothing acknowledged was lost.](measurements/firm-for-ten-minutes.md#every-machine-loses-its-power-again) |
-| `make model` | It passed whole on c50ab937. On the release, the exhaustive searches and the takeovers passed, and the random walks with 200,000 in place of ten million. |
-| `make mutants` | Not run whole. Only the 32 that are new in this release were run, with 100 seeds in place of 2,000. **Two survived:** `cap-figures-before-commit` and `erasure-has-no-position`. Those of sheets and seals were all caught. |
-| An independent attempt on each step | [The records](measurements/README.md). Their own fixes, the mends of the page, and the last fixes of [a healed site](bugs/0.4/healed-and-cut-again.md) were read, but had no second attempt. |
+| `make model` | It passed whole on c50ab937, before the model had leaps. With them the exhaustive searches passed. The first ten million walks had found nothing, and had not ended, after over two core-hours, when we stopped them. |
+| `make mutants` | **It has not passed whole.** All 368 of the simulator's that can be caught were, at 2a0ea96d. The two redundant ones must pass 2,000 seeds of every kind, and each attempt met a seed that fails with no mutant too. Those seeds are mended, and the last attempt ended at seed 45. Those of sheets and seals were all caught for 5579637a. |
+| An independent attempt on each step | [The records](measurements/README.md). The checks' own mends were mostly only read: those of the carry, of twins in backups, and of warming. Nor had level 0's threshold an attempt, or a clear gain in a cluster. `wasPassedBy` has its model, but only a weak one. |
 
 Not run: `make sim`, `make soak`, `make performance` in one piece, Word itself, and real providers.
 
