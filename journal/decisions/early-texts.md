@@ -85,4 +85,4 @@ After the flood of 880,000 edits, one run took 17.1 s for 19.4, on cores that te
 
 **A wrong guess.** A volume of excerpts first came back only when a sweep opened it. The law's test found readers whose pages had been dropped unopened. Now an image brings back whatever it does not keep.
 
-**The simulator's seeds moved,** since its images have more chunks. Seed 2 of `TestAFormatIsTurnedOnUnderFaults` then met [`set-aside-1`](../../docs/known-issues/set-aside-1.md), in a replaced process that had restarted with an entry of its own. It passes since the random runs refill such a disk.
+**The simulator's seeds moved,** since its images have more chunks. Seed 2 of `TestAFormatIsTurnedOnUnderFaults` then met [`set-aside-1`](../../docs/limits.md#what-no-build-can-fix), in a replaced process that had restarted with an entry of its own. It passes since the random runs refill such a disk.
