@@ -31,6 +31,9 @@ func newBudget(total memory.Size, stopwatch func() time.Duration) *budget {
 	shares := total.Shares()
 	documents := document.NewResources(shares.Documents, stopwatch)
 	documents.ProcessorTime, documents.Connections = processorTime, capacity.NewShare(shares.Connections)
+	documents.LogFault = func(doc, work string, err error) {
+		slog.Error("a bug stopped some work on a document", "doc", doc, "work", work, "error", err)
+	}
 	return &budget{
 		total:  total,
 		bodies: memory.NewPool(shares.Bodies), answers: memory.NewPool(shares.Answers), feeds: memory.NewPool(shares.Feeds),

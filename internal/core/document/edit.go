@@ -5,6 +5,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/chunk"
 	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
@@ -16,6 +17,8 @@ type Edit struct {
 	Reason string
 	Asks   bool // it adds a request for the deciding site, which can be told without its body
 	Facts  Facts
+	// Merged is a version whose formatting the edit's planner has answered for, or zero. It is in the entry, and not in the history.
+	Merged mesh.Vector
 	// Payload takes the place of the body of a large edit.
 	Payload *Payload
 }

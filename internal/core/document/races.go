@@ -14,6 +14,8 @@ import (
 type Race struct {
 	Site         mesh.Site
 	Base, Before mesh.Vector
+	// Merged is that of the Edit, and Seen is what the edit's own site had applied. Both are zero in a race that release 0.4 noted.
+	Merged, Seen mesh.Vector
 	Formats      bool   // it may have formatted words that those wrote anew
 	Rewrites     bool   // it may have written words anew that those formatted
 	Payer        string // for the time that its check takes. It is not saved.
@@ -37,16 +39,23 @@ type races struct {
 
 // note is given the version to which an edit is about to be applied. It reports whether the edit must be checked.
 func (rs *races) note(e *Edit, before mesh.Vector) bool {
-	formats, rewrites := e.mayFormat(), !e.Base.Includes(rs.formatted) && e.mayRewrite()
+	formats, rewrites := e.mayFormat(), rs.mayHaveMissed(e)
 	if formats {
 		rs.formatted[e.Site] = before[e.Site] + 1
 	}
 	if !formats && !rewrites || e.Base == before || e.IsBeforeFormat12() {
 		return false
 	}
-	rs.add(Race{Site: e.Site, Base: e.Base, Before: before, Formats: formats, Rewrites: rewrites, Payer: e.Payer()})
+	rs.add(Race{Site: e.Site, Base: e.Base, Before: before, Merged: e.Merged, Seen: e.Seen, Formats: formats, Rewrites: rewrites, Payer: e.Payer()})
 	return true
 }
+
+func (rs *races) mayHaveMissed(e *Edit) bool {
+	return !e.Base.Join(e.Merged).Includes(rs.formatted) && e.mayRewrite()
+}
+
+// MayHaveMissedFormatting reports whether an edit would be a race for its patches, if it were applied now.
+func (d *Document) MayHaveMissedFormatting(e *Edit) bool { return d.races.mayHaveMissed(e) }
 
 func (rs *races) add(r Race) {
 	if len(rs.unchecked) == 0 {
@@ -60,8 +69,26 @@ func (e *Edit) mayFormat() bool {
 	if e.Payload != nil {
 		return e.Payload.Size.Pins > 0
 	}
-	return e.Values != nil && e.Values.Strength == text.Editing &&
-		slices.ContainsFunc(e.Values.Paints, func(p text.Paint) bool { return p.Reaches || p.Key < sheet.FirstKey })
+	if e.Values == nil || e.Values.Strength != text.Editing {
+		return false
+	}
+	return slices.ContainsFunc(e.Values.Paints, func(p text.Paint) bool { return p.Reaches }) || givesFirstID(e.Values.Paints)
+}
+
+// givesFirstID is false of an edit that only swaps a line's ID for another, as a split does.
+func givesFirstID(paints []text.Paint) bool {
+	hadID := map[int]bool{} // by the offsets of the line feeds whose IDs change
+	for _, p := range paints {
+		if sheet.IsIDKey(p.Key) {
+			hadID[p.From] = hadID[p.From] || p.Value == ""
+		}
+	}
+	for _, had := range hadID {
+		if !had {
+			return true
+		}
+	}
+	return false
 }
 
 // mayRewrite is true of an edit that deletes anything, or splits a line.
@@ -77,7 +104,7 @@ func (rs *races) writeTo(m *pb.Document) {
 	for _, r := range rs.unchecked {
 		m.Races = append(m.Races, &pb.Document_Race{
 			Site: uint32(r.Site), Base: pb.Numbers(r.Base), Before: pb.Numbers(r.Before),
-			Formats: r.Formats, Rewrites: r.Rewrites,
+			Merged: pb.Numbers(r.Merged), Seen: pb.Numbers(r.Seen), Formats: r.Formats, Rewrites: r.Rewrites,
 		})
 	}
 }
@@ -87,7 +114,7 @@ func racesFrom(m *pb.Document) races {
 	for _, r := range m.GetRaces() {
 		rs.add(Race{
 			Site: mesh.Site(r.GetSite() % mesh.Sites), Base: pb.Vector(r.GetBase()), Before: pb.Vector(r.GetBefore()),
-			Formats: r.GetFormats(), Rewrites: r.GetRewrites(),
+			Merged: pb.Vector(r.GetMerged()), Seen: pb.Vector(r.GetSeen()), Formats: r.GetFormats(), Rewrites: r.GetRewrites(),
 		})
 	}
 	return rs
@@ -120,9 +147,12 @@ func (s *Set) TakeRaced() (names []string) {
 	return names
 }
 
-// EndRaces forgets those of a version. The text must list whatever they have cost.
-func (s *Set) EndRaces(d *Document, version mesh.Vector) {
+// EndRaces forgets those of a version. The text must list whatever they have cost. It reports whether there were any.
+func (s *Set) EndRaces(d *Document, version mesh.Vector) bool {
 	all := d.races.unchecked
+	if len(all) == 0 || !version.Includes(all[0].After()) {
+		return false
+	}
 	d.races.unchecked = nil
 	for _, r := range all {
 		if !version.Includes(r.After()) {
@@ -132,4 +162,5 @@ func (s *Set) EndRaces(d *Document, version mesh.Vector) {
 	d.untidy = d.text != nil
 	s.markDirty(d)
 	s.activate(d)
+	return true
 }

@@ -598,6 +598,52 @@ func (x *Tombstone) GetErasedAt() []uint64 {
 	return nil
 }
 
+// EntryExtension has the later fields of an entry.
+type EntryExtension struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For each site, how many of the edits that a plain edit has seen its planner had yet to merge. Empty if it answers only for its base.
+	Unmerged      []uint64 `protobuf:"varint,1,rep,packed,name=unmerged,proto3" json:"unmerged,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EntryExtension) Reset() {
+	*x = EntryExtension{}
+	mi := &file_internal_core_pb_state_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EntryExtension) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EntryExtension) ProtoMessage() {}
+
+func (x *EntryExtension) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_pb_state_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EntryExtension.ProtoReflect.Descriptor instead.
+func (*EntryExtension) Descriptor() ([]byte, []int) {
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *EntryExtension) GetUnmerged() []uint64 {
+	if x != nil {
+		return x.Unmerged
+	}
+	return nil
+}
+
 // RemarkExtension has the later fields of a comment or a reply.
 type RemarkExtension struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -608,7 +654,7 @@ type RemarkExtension struct {
 
 func (x *RemarkExtension) Reset() {
 	*x = RemarkExtension{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[6]
+	mi := &file_internal_core_pb_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -620,7 +666,7 @@ func (x *RemarkExtension) String() string {
 func (*RemarkExtension) ProtoMessage() {}
 
 func (x *RemarkExtension) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[6]
+	mi := &file_internal_core_pb_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -633,7 +679,7 @@ func (x *RemarkExtension) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemarkExtension.ProtoReflect.Descriptor instead.
 func (*RemarkExtension) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RemarkExtension) GetMentions() []string {
@@ -671,7 +717,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[7]
+	mi := &file_internal_core_pb_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +729,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[7]
+	mi := &file_internal_core_pb_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +742,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Checkpoint) GetApplied() []uint64 {
@@ -811,7 +857,7 @@ type Decider struct {
 
 func (x *Decider) Reset() {
 	*x = Decider{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[8]
+	mi := &file_internal_core_pb_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -823,7 +869,7 @@ func (x *Decider) String() string {
 func (*Decider) ProtoMessage() {}
 
 func (x *Decider) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[8]
+	mi := &file_internal_core_pb_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -836,7 +882,7 @@ func (x *Decider) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decider.ProtoReflect.Descriptor instead.
 func (*Decider) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Decider) GetSite() uint32 {
@@ -882,7 +928,7 @@ type NamedDocument struct {
 
 func (x *NamedDocument) Reset() {
 	*x = NamedDocument{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[9]
+	mi := &file_internal_core_pb_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +940,7 @@ func (x *NamedDocument) String() string {
 func (*NamedDocument) ProtoMessage() {}
 
 func (x *NamedDocument) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[9]
+	mi := &file_internal_core_pb_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +953,7 @@ func (x *NamedDocument) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedDocument.ProtoReflect.Descriptor instead.
 func (*NamedDocument) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *NamedDocument) GetName() string {
@@ -955,7 +1001,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[10]
+	mi := &file_internal_core_pb_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -967,7 +1013,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[10]
+	mi := &file_internal_core_pb_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -980,7 +1026,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SnapshotRequest) GetNonce() uint64 {
@@ -1040,7 +1086,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[11]
+	mi := &file_internal_core_pb_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1052,7 +1098,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[11]
+	mi := &file_internal_core_pb_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1065,7 +1111,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Snapshot) GetView() *View {
@@ -1160,7 +1206,7 @@ type Listing struct {
 
 func (x *Listing) Reset() {
 	*x = Listing{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[12]
+	mi := &file_internal_core_pb_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1172,7 +1218,7 @@ func (x *Listing) String() string {
 func (*Listing) ProtoMessage() {}
 
 func (x *Listing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[12]
+	mi := &file_internal_core_pb_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1185,7 +1231,7 @@ func (x *Listing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Listing.ProtoReflect.Descriptor instead.
 func (*Listing) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Listing) GetSince() []uint64 {
@@ -1252,7 +1298,7 @@ type RecordRequest struct {
 
 func (x *RecordRequest) Reset() {
 	*x = RecordRequest{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[13]
+	mi := &file_internal_core_pb_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1264,7 +1310,7 @@ func (x *RecordRequest) String() string {
 func (*RecordRequest) ProtoMessage() {}
 
 func (x *RecordRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[13]
+	mi := &file_internal_core_pb_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1277,7 +1323,7 @@ func (x *RecordRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRequest.ProtoReflect.Descriptor instead.
 func (*RecordRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RecordRequest) GetSince() []uint64 {
@@ -1320,7 +1366,7 @@ type RecordReply struct {
 
 func (x *RecordReply) Reset() {
 	*x = RecordReply{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[14]
+	mi := &file_internal_core_pb_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1332,7 +1378,7 @@ func (x *RecordReply) String() string {
 func (*RecordReply) ProtoMessage() {}
 
 func (x *RecordReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[14]
+	mi := &file_internal_core_pb_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1345,7 +1391,7 @@ func (x *RecordReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordReply.ProtoReflect.Descriptor instead.
 func (*RecordReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RecordReply) GetRequest() *RecordRequest {
@@ -1383,7 +1429,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[15]
+	mi := &file_internal_core_pb_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1395,7 +1441,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[15]
+	mi := &file_internal_core_pb_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1408,7 +1454,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Chunk) GetDocument() string {
@@ -1455,7 +1501,7 @@ type ChunkRequest struct {
 
 func (x *ChunkRequest) Reset() {
 	*x = ChunkRequest{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[16]
+	mi := &file_internal_core_pb_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1467,7 +1513,7 @@ func (x *ChunkRequest) String() string {
 func (*ChunkRequest) ProtoMessage() {}
 
 func (x *ChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[16]
+	mi := &file_internal_core_pb_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1480,7 +1526,7 @@ func (x *ChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkRequest.ProtoReflect.Descriptor instead.
 func (*ChunkRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ChunkRequest) GetNumber() uint64 {
@@ -1528,7 +1574,7 @@ type ChunkReply struct {
 
 func (x *ChunkReply) Reset() {
 	*x = ChunkReply{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[17]
+	mi := &file_internal_core_pb_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1540,7 +1586,7 @@ func (x *ChunkReply) String() string {
 func (*ChunkReply) ProtoMessage() {}
 
 func (x *ChunkReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[17]
+	mi := &file_internal_core_pb_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1553,7 +1599,7 @@ func (x *ChunkReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkReply.ProtoReflect.Descriptor instead.
 func (*ChunkReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ChunkReply) GetNumber() uint64 {
@@ -1586,7 +1632,7 @@ type ManifestRequest struct {
 
 func (x *ManifestRequest) Reset() {
 	*x = ManifestRequest{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[18]
+	mi := &file_internal_core_pb_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1598,7 +1644,7 @@ func (x *ManifestRequest) String() string {
 func (*ManifestRequest) ProtoMessage() {}
 
 func (x *ManifestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[18]
+	mi := &file_internal_core_pb_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1611,7 +1657,7 @@ func (x *ManifestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManifestRequest.ProtoReflect.Descriptor instead.
 func (*ManifestRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ManifestRequest) GetNumber() uint64 {
@@ -1674,7 +1720,7 @@ type ManifestReply struct {
 
 func (x *ManifestReply) Reset() {
 	*x = ManifestReply{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[19]
+	mi := &file_internal_core_pb_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1686,7 +1732,7 @@ func (x *ManifestReply) String() string {
 func (*ManifestReply) ProtoMessage() {}
 
 func (x *ManifestReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[19]
+	mi := &file_internal_core_pb_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1699,7 +1745,7 @@ func (x *ManifestReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManifestReply.ProtoReflect.Descriptor instead.
 func (*ManifestReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ManifestReply) GetNumber() uint64 {
@@ -1754,7 +1800,7 @@ type PayloadPush struct {
 
 func (x *PayloadPush) Reset() {
 	*x = PayloadPush{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[20]
+	mi := &file_internal_core_pb_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1766,7 +1812,7 @@ func (x *PayloadPush) String() string {
 func (*PayloadPush) ProtoMessage() {}
 
 func (x *PayloadPush) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[20]
+	mi := &file_internal_core_pb_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1779,7 +1825,7 @@ func (x *PayloadPush) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayloadPush.ProtoReflect.Descriptor instead.
 func (*PayloadPush) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PayloadPush) GetChunk() *Chunk {
@@ -1800,7 +1846,7 @@ type PayloadSaved struct {
 
 func (x *PayloadSaved) Reset() {
 	*x = PayloadSaved{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[21]
+	mi := &file_internal_core_pb_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1812,7 +1858,7 @@ func (x *PayloadSaved) String() string {
 func (*PayloadSaved) ProtoMessage() {}
 
 func (x *PayloadSaved) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[21]
+	mi := &file_internal_core_pb_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1825,7 +1871,7 @@ func (x *PayloadSaved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayloadSaved.ProtoReflect.Descriptor instead.
 func (*PayloadSaved) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PayloadSaved) GetDocument() string {
@@ -1853,7 +1899,7 @@ type ArchiveRequest struct {
 
 func (x *ArchiveRequest) Reset() {
 	*x = ArchiveRequest{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[22]
+	mi := &file_internal_core_pb_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1865,7 +1911,7 @@ func (x *ArchiveRequest) String() string {
 func (*ArchiveRequest) ProtoMessage() {}
 
 func (x *ArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[22]
+	mi := &file_internal_core_pb_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1878,7 +1924,7 @@ func (x *ArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveRequest.ProtoReflect.Descriptor instead.
 func (*ArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{22}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ArchiveRequest) GetAfter() []uint64 {
@@ -1913,7 +1959,7 @@ type ArchiveReply struct {
 
 func (x *ArchiveReply) Reset() {
 	*x = ArchiveReply{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[23]
+	mi := &file_internal_core_pb_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1925,7 +1971,7 @@ func (x *ArchiveReply) String() string {
 func (*ArchiveReply) ProtoMessage() {}
 
 func (x *ArchiveReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[23]
+	mi := &file_internal_core_pb_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1938,7 +1984,7 @@ func (x *ArchiveReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveReply.ProtoReflect.Descriptor instead.
 func (*ArchiveReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{23}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ArchiveReply) GetAfter() []uint64 {
@@ -1997,7 +2043,7 @@ type IDRow struct {
 
 func (x *IDRow) Reset() {
 	*x = IDRow{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[24]
+	mi := &file_internal_core_pb_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2009,7 +2055,7 @@ func (x *IDRow) String() string {
 func (*IDRow) ProtoMessage() {}
 
 func (x *IDRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[24]
+	mi := &file_internal_core_pb_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2022,7 +2068,7 @@ func (x *IDRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDRow.ProtoReflect.Descriptor instead.
 func (*IDRow) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{24}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *IDRow) GetDocument() string {
@@ -2071,7 +2117,7 @@ type IDRequest struct {
 
 func (x *IDRequest) Reset() {
 	*x = IDRequest{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[25]
+	mi := &file_internal_core_pb_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2083,7 +2129,7 @@ func (x *IDRequest) String() string {
 func (*IDRequest) ProtoMessage() {}
 
 func (x *IDRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[25]
+	mi := &file_internal_core_pb_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2096,7 +2142,7 @@ func (x *IDRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDRequest.ProtoReflect.Descriptor instead.
 func (*IDRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{25}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *IDRequest) GetThrough() []uint64 {
@@ -2127,7 +2173,7 @@ type IDReply struct {
 
 func (x *IDReply) Reset() {
 	*x = IDReply{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[26]
+	mi := &file_internal_core_pb_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2139,7 +2185,7 @@ func (x *IDReply) String() string {
 func (*IDReply) ProtoMessage() {}
 
 func (x *IDReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[26]
+	mi := &file_internal_core_pb_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2152,7 +2198,7 @@ func (x *IDReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDReply.ProtoReflect.Descriptor instead.
 func (*IDReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{26}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *IDReply) GetThrough() []uint64 {
@@ -2192,7 +2238,7 @@ type Document_Promise struct {
 
 func (x *Document_Promise) Reset() {
 	*x = Document_Promise{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[27]
+	mi := &file_internal_core_pb_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2204,7 +2250,7 @@ func (x *Document_Promise) String() string {
 func (*Document_Promise) ProtoMessage() {}
 
 func (x *Document_Promise) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[27]
+	mi := &file_internal_core_pb_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2238,7 +2284,7 @@ type Document_Candidate struct {
 
 func (x *Document_Candidate) Reset() {
 	*x = Document_Candidate{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[28]
+	mi := &file_internal_core_pb_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2250,7 +2296,7 @@ func (x *Document_Candidate) String() string {
 func (*Document_Candidate) ProtoMessage() {}
 
 func (x *Document_Candidate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[28]
+	mi := &file_internal_core_pb_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2290,7 +2336,7 @@ type Document_Fork struct {
 
 func (x *Document_Fork) Reset() {
 	*x = Document_Fork{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[29]
+	mi := &file_internal_core_pb_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2302,7 +2348,7 @@ func (x *Document_Fork) String() string {
 func (*Document_Fork) ProtoMessage() {}
 
 func (x *Document_Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[29]
+	mi := &file_internal_core_pb_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2346,7 +2392,7 @@ type Document_Gap struct {
 
 func (x *Document_Gap) Reset() {
 	*x = Document_Gap{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[30]
+	mi := &file_internal_core_pb_state_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2358,7 +2404,7 @@ func (x *Document_Gap) String() string {
 func (*Document_Gap) ProtoMessage() {}
 
 func (x *Document_Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[30]
+	mi := &file_internal_core_pb_state_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2416,7 +2462,7 @@ type Document_Title struct {
 
 func (x *Document_Title) Reset() {
 	*x = Document_Title{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[31]
+	mi := &file_internal_core_pb_state_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2428,7 +2474,7 @@ func (x *Document_Title) String() string {
 func (*Document_Title) ProtoMessage() {}
 
 func (x *Document_Title) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[31]
+	mi := &file_internal_core_pb_state_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2478,16 +2524,20 @@ type Document_Race struct {
 	Site  uint32                 `protobuf:"varint,1,opt,name=site,proto3" json:"site,omitempty"`
 	Base  []uint64               `protobuf:"varint,2,rep,packed,name=base,proto3" json:"base,omitempty"`
 	// The version to which this replica applied it.
-	Before        []uint64 `protobuf:"varint,3,rep,packed,name=before,proto3" json:"before,omitempty"`
-	Formats       bool     `protobuf:"varint,4,opt,name=formats,proto3" json:"formats,omitempty"`
-	Rewrites      bool     `protobuf:"varint,5,opt,name=rewrites,proto3" json:"rewrites,omitempty"`
+	Before   []uint64 `protobuf:"varint,3,rep,packed,name=before,proto3" json:"before,omitempty"`
+	Formats  bool     `protobuf:"varint,4,opt,name=formats,proto3" json:"formats,omitempty"`
+	Rewrites bool     `protobuf:"varint,5,opt,name=rewrites,proto3" json:"rewrites,omitempty"`
+	// The version whose formatting its planner answered for.
+	Merged []uint64 `protobuf:"varint,6,rep,packed,name=merged,proto3" json:"merged,omitempty"`
+	// What its own site had applied.
+	Seen          []uint64 `protobuf:"varint,7,rep,packed,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Document_Race) Reset() {
 	*x = Document_Race{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[32]
+	mi := &file_internal_core_pb_state_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2499,7 +2549,7 @@ func (x *Document_Race) String() string {
 func (*Document_Race) ProtoMessage() {}
 
 func (x *Document_Race) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[32]
+	mi := &file_internal_core_pb_state_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2550,6 +2600,20 @@ func (x *Document_Race) GetRewrites() bool {
 	return false
 }
 
+func (x *Document_Race) GetMerged() []uint64 {
+	if x != nil {
+		return x.Merged
+	}
+	return nil
+}
+
+func (x *Document_Race) GetSeen() []uint64 {
+	if x != nil {
+		return x.Seen
+	}
+	return nil
+}
+
 // Position is the number of the latest entry in each log that made one kind of change. See package change.
 type Document_Position struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2563,7 +2627,7 @@ type Document_Position struct {
 
 func (x *Document_Position) Reset() {
 	*x = Document_Position{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[33]
+	mi := &file_internal_core_pb_state_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2575,7 +2639,7 @@ func (x *Document_Position) String() string {
 func (*Document_Position) ProtoMessage() {}
 
 func (x *Document_Position) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[33]
+	mi := &file_internal_core_pb_state_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2623,7 +2687,7 @@ type Document_Visit struct {
 
 func (x *Document_Visit) Reset() {
 	*x = Document_Visit{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[34]
+	mi := &file_internal_core_pb_state_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2635,7 +2699,7 @@ func (x *Document_Visit) String() string {
 func (*Document_Visit) ProtoMessage() {}
 
 func (x *Document_Visit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[34]
+	mi := &file_internal_core_pb_state_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2675,7 +2739,7 @@ type Checkpoint_Seen struct {
 
 func (x *Checkpoint_Seen) Reset() {
 	*x = Checkpoint_Seen{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[35]
+	mi := &file_internal_core_pb_state_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2687,7 +2751,7 @@ func (x *Checkpoint_Seen) String() string {
 func (*Checkpoint_Seen) ProtoMessage() {}
 
 func (x *Checkpoint_Seen) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[35]
+	mi := &file_internal_core_pb_state_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2700,7 +2764,7 @@ func (x *Checkpoint_Seen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint_Seen.ProtoReflect.Descriptor instead.
 func (*Checkpoint_Seen) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{7, 0}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{8, 0}
 }
 
 func (x *Checkpoint_Seen) GetEntries() []uint64 {
@@ -2721,7 +2785,7 @@ type Decider_Asked struct {
 
 func (x *Decider_Asked) Reset() {
 	*x = Decider_Asked{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[36]
+	mi := &file_internal_core_pb_state_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2733,7 +2797,7 @@ func (x *Decider_Asked) String() string {
 func (*Decider_Asked) ProtoMessage() {}
 
 func (x *Decider_Asked) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[36]
+	mi := &file_internal_core_pb_state_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2746,7 +2810,7 @@ func (x *Decider_Asked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decider_Asked.ProtoReflect.Descriptor instead.
 func (*Decider_Asked) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{8, 0}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{9, 0}
 }
 
 func (x *Decider_Asked) GetDoc() string {
@@ -2775,7 +2839,7 @@ type ArchiveReply_Block struct {
 
 func (x *ArchiveReply_Block) Reset() {
 	*x = ArchiveReply_Block{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[37]
+	mi := &file_internal_core_pb_state_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2787,7 +2851,7 @@ func (x *ArchiveReply_Block) String() string {
 func (*ArchiveReply_Block) ProtoMessage() {}
 
 func (x *ArchiveReply_Block) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[37]
+	mi := &file_internal_core_pb_state_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2800,7 +2864,7 @@ func (x *ArchiveReply_Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveReply_Block.ProtoReflect.Descriptor instead.
 func (*ArchiveReply_Block) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{23, 0}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{24, 0}
 }
 
 func (x *ArchiveReply_Block) GetSite() uint32 {
@@ -2846,7 +2910,7 @@ const file_internal_core_pb_state_proto_rawDesc = "" +
 	"\x05image\x18\x02 \x03(\v2\x13.quillmesh.ChunkRefR\x05image\x12&\n" +
 	"\x04tail\x18\x03 \x03(\v2\x12.quillmesh.SegmentR\x04tail\x12-\n" +
 	"\x12replay_nanoseconds\x18\x04 \x01(\x03R\x11replayNanoseconds\x12#\n" +
-	"\rimage_details\x18\x05 \x03(\rR\fimageDetails\"\xe4\v\n" +
+	"\rimage_details\x18\x05 \x03(\rR\fimageDetails\"\x91\f\n" +
 	"\bDocument\x12\x18\n" +
 	"\aversion\x18\x01 \x03(\x04R\aversion\x12\x18\n" +
 	"\atouched\x18\x02 \x03(\x04R\atouched\x12\x1c\n" +
@@ -2891,13 +2955,15 @@ const file_internal_core_pb_state_proto_rawDesc = "" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04text\x18\x03 \x01(\fR\x04text\x12\x12\n" +
-	"\x04rank\x18\x04 \x01(\x04R\x04rank\x1a|\n" +
+	"\x04rank\x18\x04 \x01(\x04R\x04rank\x1a\xa8\x01\n" +
 	"\x04Race\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x12\n" +
 	"\x04base\x18\x02 \x03(\x04R\x04base\x12\x16\n" +
 	"\x06before\x18\x03 \x03(\x04R\x06before\x12\x18\n" +
 	"\aformats\x18\x04 \x01(\bR\aformats\x12\x1a\n" +
-	"\brewrites\x18\x05 \x01(\bR\brewrites\x1aB\n" +
+	"\brewrites\x18\x05 \x01(\bR\brewrites\x12\x16\n" +
+	"\x06merged\x18\x06 \x03(\x04R\x06merged\x12\x12\n" +
+	"\x04seen\x18\a \x03(\x04R\x04seen\x1aB\n" +
 	"\bPosition\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x0e\n" +
@@ -2912,7 +2978,9 @@ const file_internal_core_pb_state_proto_rawDesc = "" +
 	"\x06second\x18\x04 \x01(\x12R\x06second\"B\n" +
 	"\tTombstone\x12\x18\n" +
 	"\atouched\x18\x01 \x03(\x04R\atouched\x12\x1b\n" +
-	"\terased_at\x18\x02 \x03(\x04R\berasedAt\"-\n" +
+	"\terased_at\x18\x02 \x03(\x04R\berasedAt\",\n" +
+	"\x0eEntryExtension\x12\x1a\n" +
+	"\bunmerged\x18\x01 \x03(\x04R\bunmerged\"-\n" +
 	"\x0fRemarkExtension\x12\x1a\n" +
 	"\bmentions\x18\x01 \x03(\tR\bmentions\"\xeb\x03\n" +
 	"\n" +
@@ -3060,7 +3128,7 @@ func file_internal_core_pb_state_proto_rawDescGZIP() []byte {
 	return file_internal_core_pb_state_proto_rawDescData
 }
 
-var file_internal_core_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_internal_core_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_internal_core_pb_state_proto_goTypes = []any{
 	(*ChunkRef)(nil),           // 0: quillmesh.ChunkRef
 	(*Segment)(nil),            // 1: quillmesh.Segment
@@ -3068,75 +3136,76 @@ var file_internal_core_pb_state_proto_goTypes = []any{
 	(*Document)(nil),           // 3: quillmesh.Document
 	(*Setting)(nil),            // 4: quillmesh.Setting
 	(*Tombstone)(nil),          // 5: quillmesh.Tombstone
-	(*RemarkExtension)(nil),    // 6: quillmesh.RemarkExtension
-	(*Checkpoint)(nil),         // 7: quillmesh.Checkpoint
-	(*Decider)(nil),            // 8: quillmesh.Decider
-	(*NamedDocument)(nil),      // 9: quillmesh.NamedDocument
-	(*SnapshotRequest)(nil),    // 10: quillmesh.SnapshotRequest
-	(*Snapshot)(nil),           // 11: quillmesh.Snapshot
-	(*Listing)(nil),            // 12: quillmesh.Listing
-	(*RecordRequest)(nil),      // 13: quillmesh.RecordRequest
-	(*RecordReply)(nil),        // 14: quillmesh.RecordReply
-	(*Chunk)(nil),              // 15: quillmesh.Chunk
-	(*ChunkRequest)(nil),       // 16: quillmesh.ChunkRequest
-	(*ChunkReply)(nil),         // 17: quillmesh.ChunkReply
-	(*ManifestRequest)(nil),    // 18: quillmesh.ManifestRequest
-	(*ManifestReply)(nil),      // 19: quillmesh.ManifestReply
-	(*PayloadPush)(nil),        // 20: quillmesh.PayloadPush
-	(*PayloadSaved)(nil),       // 21: quillmesh.PayloadSaved
-	(*ArchiveRequest)(nil),     // 22: quillmesh.ArchiveRequest
-	(*ArchiveReply)(nil),       // 23: quillmesh.ArchiveReply
-	(*IDRow)(nil),              // 24: quillmesh.IDRow
-	(*IDRequest)(nil),          // 25: quillmesh.IDRequest
-	(*IDReply)(nil),            // 26: quillmesh.IDReply
-	(*Document_Promise)(nil),   // 27: quillmesh.Document.Promise
-	(*Document_Candidate)(nil), // 28: quillmesh.Document.Candidate
-	(*Document_Fork)(nil),      // 29: quillmesh.Document.Fork
-	(*Document_Gap)(nil),       // 30: quillmesh.Document.Gap
-	(*Document_Title)(nil),     // 31: quillmesh.Document.Title
-	(*Document_Race)(nil),      // 32: quillmesh.Document.Race
-	(*Document_Position)(nil),  // 33: quillmesh.Document.Position
-	(*Document_Visit)(nil),     // 34: quillmesh.Document.Visit
-	(*Checkpoint_Seen)(nil),    // 35: quillmesh.Checkpoint.Seen
-	(*Decider_Asked)(nil),      // 36: quillmesh.Decider.Asked
-	(*ArchiveReply_Block)(nil), // 37: quillmesh.ArchiveReply.Block
-	(*View)(nil),               // 38: quillmesh.View
+	(*EntryExtension)(nil),     // 6: quillmesh.EntryExtension
+	(*RemarkExtension)(nil),    // 7: quillmesh.RemarkExtension
+	(*Checkpoint)(nil),         // 8: quillmesh.Checkpoint
+	(*Decider)(nil),            // 9: quillmesh.Decider
+	(*NamedDocument)(nil),      // 10: quillmesh.NamedDocument
+	(*SnapshotRequest)(nil),    // 11: quillmesh.SnapshotRequest
+	(*Snapshot)(nil),           // 12: quillmesh.Snapshot
+	(*Listing)(nil),            // 13: quillmesh.Listing
+	(*RecordRequest)(nil),      // 14: quillmesh.RecordRequest
+	(*RecordReply)(nil),        // 15: quillmesh.RecordReply
+	(*Chunk)(nil),              // 16: quillmesh.Chunk
+	(*ChunkRequest)(nil),       // 17: quillmesh.ChunkRequest
+	(*ChunkReply)(nil),         // 18: quillmesh.ChunkReply
+	(*ManifestRequest)(nil),    // 19: quillmesh.ManifestRequest
+	(*ManifestReply)(nil),      // 20: quillmesh.ManifestReply
+	(*PayloadPush)(nil),        // 21: quillmesh.PayloadPush
+	(*PayloadSaved)(nil),       // 22: quillmesh.PayloadSaved
+	(*ArchiveRequest)(nil),     // 23: quillmesh.ArchiveRequest
+	(*ArchiveReply)(nil),       // 24: quillmesh.ArchiveReply
+	(*IDRow)(nil),              // 25: quillmesh.IDRow
+	(*IDRequest)(nil),          // 26: quillmesh.IDRequest
+	(*IDReply)(nil),            // 27: quillmesh.IDReply
+	(*Document_Promise)(nil),   // 28: quillmesh.Document.Promise
+	(*Document_Candidate)(nil), // 29: quillmesh.Document.Candidate
+	(*Document_Fork)(nil),      // 30: quillmesh.Document.Fork
+	(*Document_Gap)(nil),       // 31: quillmesh.Document.Gap
+	(*Document_Title)(nil),     // 32: quillmesh.Document.Title
+	(*Document_Race)(nil),      // 33: quillmesh.Document.Race
+	(*Document_Position)(nil),  // 34: quillmesh.Document.Position
+	(*Document_Visit)(nil),     // 35: quillmesh.Document.Visit
+	(*Checkpoint_Seen)(nil),    // 36: quillmesh.Checkpoint.Seen
+	(*Decider_Asked)(nil),      // 37: quillmesh.Decider.Asked
+	(*ArchiveReply_Block)(nil), // 38: quillmesh.ArchiveReply.Block
+	(*View)(nil),               // 39: quillmesh.View
 }
 var file_internal_core_pb_state_proto_depIdxs = []int32{
 	0,  // 0: quillmesh.Segment.chunk:type_name -> quillmesh.ChunkRef
 	0,  // 1: quillmesh.Segment.payloads:type_name -> quillmesh.ChunkRef
 	0,  // 2: quillmesh.Manifest.image:type_name -> quillmesh.ChunkRef
 	1,  // 3: quillmesh.Manifest.tail:type_name -> quillmesh.Segment
-	27, // 4: quillmesh.Document.promises:type_name -> quillmesh.Document.Promise
-	28, // 5: quillmesh.Document.candidates:type_name -> quillmesh.Document.Candidate
-	29, // 6: quillmesh.Document.forks:type_name -> quillmesh.Document.Fork
+	28, // 4: quillmesh.Document.promises:type_name -> quillmesh.Document.Promise
+	29, // 5: quillmesh.Document.candidates:type_name -> quillmesh.Document.Candidate
+	30, // 6: quillmesh.Document.forks:type_name -> quillmesh.Document.Fork
 	2,  // 7: quillmesh.Document.manifest:type_name -> quillmesh.Manifest
-	30, // 8: quillmesh.Document.gap:type_name -> quillmesh.Document.Gap
-	31, // 9: quillmesh.Document.titles:type_name -> quillmesh.Document.Title
+	31, // 8: quillmesh.Document.gap:type_name -> quillmesh.Document.Gap
+	32, // 9: quillmesh.Document.titles:type_name -> quillmesh.Document.Title
 	4,  // 10: quillmesh.Document.settings:type_name -> quillmesh.Setting
-	32, // 11: quillmesh.Document.races:type_name -> quillmesh.Document.Race
-	33, // 12: quillmesh.Document.positions:type_name -> quillmesh.Document.Position
-	34, // 13: quillmesh.Document.visits:type_name -> quillmesh.Document.Visit
-	35, // 14: quillmesh.Checkpoint.seen:type_name -> quillmesh.Checkpoint.Seen
-	8,  // 15: quillmesh.Checkpoint.decider:type_name -> quillmesh.Decider
+	33, // 11: quillmesh.Document.races:type_name -> quillmesh.Document.Race
+	34, // 12: quillmesh.Document.positions:type_name -> quillmesh.Document.Position
+	35, // 13: quillmesh.Document.visits:type_name -> quillmesh.Document.Visit
+	36, // 14: quillmesh.Checkpoint.seen:type_name -> quillmesh.Checkpoint.Seen
+	9,  // 15: quillmesh.Checkpoint.decider:type_name -> quillmesh.Decider
 	4,  // 16: quillmesh.Checkpoint.settings:type_name -> quillmesh.Setting
-	36, // 17: quillmesh.Decider.asked:type_name -> quillmesh.Decider.Asked
+	37, // 17: quillmesh.Decider.asked:type_name -> quillmesh.Decider.Asked
 	3,  // 18: quillmesh.NamedDocument.document:type_name -> quillmesh.Document
 	5,  // 19: quillmesh.NamedDocument.tombstone:type_name -> quillmesh.Tombstone
-	38, // 20: quillmesh.Snapshot.view:type_name -> quillmesh.View
-	9,  // 21: quillmesh.Snapshot.documents:type_name -> quillmesh.NamedDocument
-	13, // 22: quillmesh.RecordReply.request:type_name -> quillmesh.RecordRequest
-	9,  // 23: quillmesh.RecordReply.documents:type_name -> quillmesh.NamedDocument
+	39, // 20: quillmesh.Snapshot.view:type_name -> quillmesh.View
+	10, // 21: quillmesh.Snapshot.documents:type_name -> quillmesh.NamedDocument
+	14, // 22: quillmesh.RecordReply.request:type_name -> quillmesh.RecordRequest
+	10, // 23: quillmesh.RecordReply.documents:type_name -> quillmesh.NamedDocument
 	0,  // 24: quillmesh.Chunk.ref:type_name -> quillmesh.ChunkRef
-	15, // 25: quillmesh.ChunkRequest.chunks:type_name -> quillmesh.Chunk
-	15, // 26: quillmesh.ChunkReply.chunks:type_name -> quillmesh.Chunk
+	16, // 25: quillmesh.ChunkRequest.chunks:type_name -> quillmesh.Chunk
+	16, // 26: quillmesh.ChunkReply.chunks:type_name -> quillmesh.Chunk
 	2,  // 27: quillmesh.ManifestReply.manifest:type_name -> quillmesh.Manifest
 	1,  // 28: quillmesh.ManifestReply.history:type_name -> quillmesh.Segment
-	15, // 29: quillmesh.PayloadPush.chunk:type_name -> quillmesh.Chunk
+	16, // 29: quillmesh.PayloadPush.chunk:type_name -> quillmesh.Chunk
 	0,  // 30: quillmesh.PayloadSaved.ref:type_name -> quillmesh.ChunkRef
-	37, // 31: quillmesh.ArchiveReply.blocks:type_name -> quillmesh.ArchiveReply.Block
-	24, // 32: quillmesh.IDRequest.rows:type_name -> quillmesh.IDRow
-	24, // 33: quillmesh.IDReply.rows:type_name -> quillmesh.IDRow
+	38, // 31: quillmesh.ArchiveReply.blocks:type_name -> quillmesh.ArchiveReply.Block
+	25, // 32: quillmesh.IDRequest.rows:type_name -> quillmesh.IDRow
+	25, // 33: quillmesh.IDReply.rows:type_name -> quillmesh.IDRow
 	34, // [34:34] is the sub-list for method output_type
 	34, // [34:34] is the sub-list for method input_type
 	34, // [34:34] is the sub-list for extension type_name
@@ -3156,7 +3225,7 @@ func file_internal_core_pb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_pb_state_proto_rawDesc), len(file_internal_core_pb_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   38,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

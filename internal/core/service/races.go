@@ -1,6 +1,8 @@
 package service
 
 import (
+	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -12,6 +14,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/problem"
+	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 // Every site checks a document's races, and keeps them until its text lists all that they have cost: see package race.
@@ -20,14 +23,14 @@ import (
 const (
 	// checkEvery lets the races of a busy document gather, since each check freezes its text.
 	checkEvery = 20 * time.Millisecond
-	// Each check also makes one pass over the text. The next waits so many times as long, up to longestCheck.
+	// Each check also looks at the head of every leaf. The next waits so many times as long, up to longestCheck.
 	restsPerPass = 40
 	// longestCheck ends a job between two races.
 	longestCheck = 250 * time.Millisecond
 	// leaveToDecider is well over the time that its list takes to come, and less than a read waits.
 	leaveToDecider = time.Second
-	// mostRaces is how far a document's checks may fall behind, before its edits are refused.
-	mostRaces = 20_000
+	// retryAfterFault spaces the checks of a text that cannot even be given a list. Its races stay open.
+	retryAfterFault = 10 * time.Second
 )
 
 var errChecking = problem.New(problem.Behind,
@@ -39,9 +42,16 @@ type raceCheck struct {
 	atLeast *mesh.Vector // that the text must include for the next job
 	nextAt  mesh.Instant // when that may start
 	inJob   bool
-	foundAt mesh.Moment // since when the jobs have found something that is not listed
-	list    *text.Edit  // what the last one found
-	logged  string      // the ID of this site's list, until that has been applied or cut
+	foundAt mesh.Moment // since when the first open race has cost something that is not listed
+	found   checked     // by the last one, until that has been logged
+	logged  string      // the ID of this site's last list, until that has been applied or cut
+}
+
+// noteMerged tells the other sites what formatting an edit's planner has answered for, if the edit would otherwise be a race.
+func (s *Service) noteMerged(e *entry.Entry, d *document.Document, merged mesh.Vector) {
+	if merged != (mesh.Vector{}) && d.MayHaveMissedFormatting(&e.Edit) && s.config.Format.On().Has(wire.Extensions) {
+		e.SetMerged(merged.Meet(e.Edit.Seen))
+	}
 }
 
 func (s *Service) checkRaces() {
@@ -63,16 +73,17 @@ func (s *Service) advanceCheck(x *raceCheck) (done bool) {
 	if d == nil || len(d.Races()) == 0 {
 		return true
 	}
-	if x.list != nil && s.mayList(x) && d.Admits(x.list.Base) {
-		s.logList(x, d)
+	if x.found.lists != nil && s.mayList(x) && d.Admits(x.found.base) {
+		s.logLists(x, d)
 	}
-	if s.now() < x.nextAt || x.list != nil && x.list.Base == d.Version() {
+	if s.now() < x.nextAt || x.found.lists != nil && x.found.base == d.Version() {
 		return false
 	}
 	if x.logged != "" && s.config.Log.AwaitsOwn(func(e *entry.Entry) bool { return e.Edit.ID == x.logged }) {
 		return false
 	}
-	if x.logged, x.list = "", nil; x.atLeast == nil {
+	x.logged, x.found = "", checked{}
+	if x.atLeast == nil {
 		x.atLeast = new(d.Version())
 	}
 	t, err := s.state.Docs.Text(d, *x.atLeast)
@@ -96,8 +107,11 @@ func (s *Service) startCheck(x *raceCheck, d *document.Document, frozen *text.Fr
 		defer frozen.Release()
 		result := checkIn(frozen, races, oldest, resources)
 		return job.Result{Then: func() {
-			for i, cost := range result.costs {
-				resources.Charge(races[i].Payer, cost, s.now())
+			for payer, cost := range result.costs {
+				resources.Charge(payer, cost, s.now())
+			}
+			if result.faults != nil && resources.LogFault != nil {
+				resources.LogFault(x.doc, "checking raced formatting", result.faults)
 			}
 			if s.state == state { // A snapshot brings its own races.
 				s.finishCheck(x, result)
@@ -108,51 +122,67 @@ func (s *Service) startCheck(x *raceCheck, d *document.Document, frozen *text.Fr
 
 // checked is the result of a job.
 type checked struct {
-	list    text.Edit       // it has no values if there is nothing to list
-	through mesh.Vector     // whose races the job came to
-	costs   []time.Duration // of each of those
-	pass    time.Duration   // what it took before the first
+	base   mesh.Vector    // the text's version
+	lists  []*text.Values // of the edits that list what it found
+	ended  mesh.Vector    // whose races have cost nothing that the text does not list
+	costs  map[string]time.Duration
+	rest   time.Duration // before the next
+	faults error
 }
 
+// checkIn ends a race only if its check has run to its end. Unsound structure must neither end the node nor pass for a clean race.
 func checkIn(frozen *text.Frozen, races []document.Race, oldest mesh.Vector, resources *document.Resources) checked {
-	result := checked{list: text.Edit{Base: frozen.Version()}, through: frozen.Version()}
-	// Unsound structure must not end the node. It cannot be read either, so there is no list to add to.
-	_ = document.Contain(func() error {
-		check, spent := race.NewCheck(frozen), time.Duration(0)
-		result.pass, _ = resources.Measure(func() { check.Expect(oldest) })
+	result := checked{base: frozen.Version(), costs: map[string]time.Duration{}, rest: retryAfterFault}
+	err := document.Contain(func() error {
+		check, began, through := race.NewCheck(frozen), resources.Stopwatch(), frozen.Version()
+		result.faults = document.Contain(func() error { check.Expect(races[0], oldest); return nil })
+		pass := resources.Stopwatch() - began
 		for _, r := range races {
-			if !result.through.Includes(r.After()) {
+			if !through.Includes(r.After()) {
 				break
 			}
-			took, cost := resources.Measure(func() { check.Add(r) })
-			if result.costs, spent = append(result.costs, cost), spent+took; spent > longestCheck {
-				result.through = r.After()
+			check.Measure = func(work func()) {
+				_, cost := resources.Measure(work)
+				result.costs[r.Payer] += cost
+			}
+			if err := document.Contain(func() error { check.Add(r); return nil }); err != nil {
+				result.faults = cmp.Or(result.faults, err)
+				check.AddUnknown(r)
+			}
+			if !check.HasFound() {
+				result.ended = r.After()
+			}
+			if check.IsFull() || resources.Stopwatch()-began > pass+longestCheck {
+				through = r.After()
 			}
 		}
-		result.list.Values = check.List(result.through)
+		result.lists, result.faults = check.Lists(through), cmp.Or(result.faults, check.Fault)
+		result.rest = min(max(checkEvery, restsPerPass*pass), longestCheck)
 		return nil
 	})
+	result.faults = errors.Join(result.faults, err)
 	return result
 }
 
 func (s *Service) finishCheck(x *raceCheck, result checked) {
-	x.inJob, x.nextAt = false, s.now().Add(min(max(checkEvery, restsPerPass*result.pass), longestCheck))
+	x.inJob, x.nextAt, x.found = false, s.now().Add(result.rest), result
 	s.Wake()
-	if result.list.Values != nil {
-		if x.list = &result.list; x.foundAt.IsZero() {
-			x.foundAt = mesh.At(s.now())
-		}
-	} else if d := s.state.Docs.Get(x.doc); d != nil {
+	if d := s.state.Docs.Get(x.doc); d != nil && s.state.Docs.EndRaces(d, result.ended) || result.lists == nil {
 		x.foundAt = mesh.Moment{}
-		s.state.Docs.EndRaces(d, result.through)
+	}
+	if result.lists != nil && x.foundAt.IsZero() {
+		x.foundAt = mesh.At(s.now())
 	}
 }
 
-// logList leaves the races as they are. The next check ends them, if it finds this edit in the text.
-func (s *Service) logList(x *raceCheck, d *document.Document) {
-	edit := Edit{Doc: x.doc, ID: review.UniqueID(review.Listed, "", s.config.Random()), Values: x.list.Values}
-	s.config.Log.Append(s.entryOf(&call{key: s.signer.key(&edit, x.list.Base)}, d, &edit, x.list.Base))
-	x.logged, x.list, x.foundAt = edit.ID, nil, mesh.Moment{}
+// logLists leaves the races as they are. The next check ends them, if it finds these edits in the text.
+func (s *Service) logLists(x *raceCheck, d *document.Document) {
+	for _, values := range x.found.lists {
+		edit := Edit{Doc: x.doc, ID: review.UniqueID(review.Listed, "", s.config.Random()), Values: values}
+		s.config.Log.Append(s.entryOf(&call{key: s.signer.key(&edit, x.found.base)}, d, &edit, x.found.base))
+		x.logged = edit.ID
+	}
+	x.found, x.foundAt = checked{}, mesh.Moment{}
 }
 
 // awaitsRaces reports whether any that a document had when a read first came to this are still open.

@@ -12,6 +12,10 @@ import (
 // Each line takes many leaves.
 func TestWhichEditsHaveMetAPaint(t *testing.T) {
 	const line = 50_001
+	kinds := text.PaintKinds{
+		IsLook: func(key, _ string) bool { return key == "bold" },
+		IsMark: func(key, _ string) bool { return sheet.IsIDKey(key) },
+	}
 	bold := func(p *sheet.Plan) { p.Paint(line+30_000, line+30_010, "bold", "1") }
 	for name, c := range map[string]struct {
 		painting, writing func(*sheet.Plan)
@@ -32,12 +36,20 @@ func TestWhichEditsHaveMetAPaint(t *testing.T) {
 		s.Edit(1, c.writing)
 		painting, writing := text.Edits{From: base, To: s.Docs[0].Version()}, text.Edits{From: base, To: s.Docs[1].Version()}
 		s.Sync()
-		f := s.Docs[2].Freeze()
-		if f.BrushesSince(base).MayHaveMet(painting, writing) != c.haveMet {
-			t.Errorf("%s: whether they have met should be %v", name, c.haveMet)
-		}
-		if measured := f.MeasuredAt(writing.To); measured.Text(writing.To, line, 3*line) != f.Text(writing.To, line, 3*line) {
-			t.Errorf("%s: the text differs once it is measured", name)
+		f, both := s.Docs[2].Freeze(), s.Docs[2].Version()
+		recent := f.EditsSince(base, base, kinds)
+		for _, brushes := range [][]text.Brush{
+			recent.Brushes(painting, text.Edits{From: painting.To, To: both}),
+			recent.Brushes(text.Edits{From: writing.To, To: both}, writing),
+		} {
+			if len(brushes) > 0 != c.haveMet {
+				t.Errorf("%s: whether they have met should be %v", name, c.haveMet)
+			}
+			for lines := range recent.LinesOf(brushes, base) {
+				if words := lines.Text.Text(both, 0, 4*line); len(words) < line-20 || !strings.Contains(f.Text(both, 0, 4*line), words) {
+					t.Errorf("%s: the lines of the brush are %d other characters", name, len(words))
+				}
+			}
 		}
 	}
 }

@@ -32,6 +32,9 @@ const (
 	FirstKey = "%"
 )
 
+// IsIDKey reports whether a key of a look is one by which a paragraph answers to an ID.
+func IsIDKey(key string) bool { return strings.HasPrefix(key, idKeyPrefix) }
+
 // endID is that of the last paragraph until an edit gives it another.
 const endID ID = "end"
 

@@ -3,131 +3,170 @@ package text
 import (
 	"bytes"
 	"slices"
+	"strings"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
-// Brushes are the places where the paints since some version have met the insertions and deletions since then.
-// They are found in one pass, so that the many pairs of edits that have not met need no pass of their own.
-type Brushes struct {
-	frozen  *Frozen
-	since   versionSet
-	changed []brushed            // in order
-	met     map[*writer][][2]int // ranges of those, in order
-
-	lineStart int // the first of those after the last line feed that was read, and that every version has
-}
-
-// brushed is a segment that has been inserted or deleted since that version.
-type brushed struct {
-	dots    table
-	segment *segment
-	body    []byte
-}
-
-// BrushesSince takes a usable version. The result holds until f is released.
-func (f *Frozen) BrushesSince(since mesh.Vector) *Brushes {
-	b := &Brushes{frozen: f.holding(since), since: versionSetOf(since), met: map[*writer][][2]int{}}
-	isPainted := func(r storedRun[*stack]) bool { return !r.value.all().allIn(since) }
-	var unread []*leaf
-	for l := range b.frozen.leaves() {
-		if !slices.ContainsFunc(l.looks.lists().stacks, isPainted) {
-			unread = append(unread, l)
-			continue
-		}
-		first := len(unread) // with a part of the line in which l begins
-		for first > 0 && (first == len(unread) || !b.endsALine(unread[first])) {
-			first--
-		}
-		for _, l := range append(unread[first:], l) {
-			b.read(l)
-		}
-		unread = unread[:0]
-	}
-	return b
-}
-
-func (b *Brushes) isKept(l *leaf, s *segment) bool {
-	return b.since.has(l.dots[s.ins]) && l.dots[s.del] == never
-}
-
-func hasLineFeed(s *segment, body []byte) bool { return bytes.IndexByte(s.text(body), '\n') >= 0 }
-
-// endsALine is true of a leaf with a line feed that all those versions have.
-func (b *Brushes) endsALine(l *leaf) bool {
-	for s, body := range l.all() {
-		if b.isKept(l, s) && hasLineFeed(s, body) {
-			return true
-		}
-	}
-	return false
-}
-
-func (b *Brushes) read(l *leaf) {
-	stacks, char := l.looks.lists().stacks, 0
-	for s, body := range l.all() {
-		first := len(b.changed)
-		if !b.isKept(l, s) && !b.since.has(l.dots[s.del]) {
-			b.changed = append(b.changed, brushed{l.dots, s, body})
-		}
-		if hasLineFeed(s, body) {
-			if first = b.lineStart; b.isKept(l, s) {
-				b.lineStart = len(b.changed)
-			}
-		}
-		if first < len(b.changed) {
-			for _, paints := range stacks.between(char, char+s.length()) {
-				b.add(paints.all(), first)
-			}
-		}
-		char += s.length()
-	}
-}
-
-// add notes that some paints have met the changed segments from one on.
-func (b *Brushes) add(paints layers, first int) {
-	for _, paint := range paints {
-		if paint.by.isIn(b.since.vector) {
-			continue
-		}
-		met, from := b.met[paint.by], first
-		for ; len(met) > 0 && met[len(met)-1][1] >= from; met = met[:len(met)-1] {
-			from = min(from, met[len(met)-1][0])
-		}
-		b.met[paint.by] = append(met, [2]int{from, len(b.changed)})
-	}
-}
+// A brush is a place where some edits deleted or inserted characters that other edits had painted, or were to paint.
+// One of the two sides is a single recent edit, and only the leaves of that edit are read.
 
 // Edits are those that one version has, and that an earlier one lacks.
 type Edits struct{ From, To mesh.Vector }
 
-// MayHaveMet is false if some edits have inserted or deleted no character that others have painted, nor any in a line
-// whose line feed those have painted.
-func (b *Brushes) MayHaveMet(painting, writing Edits) bool {
-	before, after := versionSetOf(writing.From), versionSetOf(writing.To)
-	isChanged := func(x brushed) bool {
-		return b.frozen.lengthAt(&before, x.dots, x.segment, x.body) != b.frozen.lengthAt(&after, x.dots, x.segment, x.body)
-	}
-	hasChanged := func(met [2]int) bool { return slices.ContainsFunc(b.changed[met[0]:met[1]], isChanged) }
-	for by, met := range b.met {
-		if by.isIn(painting.To) && !by.isIn(painting.From) && slices.ContainsFunc(met, hasChanged) {
-			return true
-		}
-	}
-	return false
+func (e Edits) have(w *writer) bool { return w.isIn(e.To) && !w.isIn(e.From) }
+
+// PaintKinds tell which paints can be lost. A look is lost with its characters, and a mark with the line that it ends.
+type PaintKinds struct{ IsLook, IsMark func(key, value string) bool }
+
+// RecentEdits knows the leaves in which each edit since some version has written or painted. It holds until its Frozen is released.
+type RecentEdits struct {
+	frozen  *Frozen
+	kinds   PaintKinds
+	leaves  []*leaf
+	written map[dot][]int // ranks among the leaves, in order
+	painted map[dot][]int
+	read    int
 }
 
-// MeasuredAt reads as f does, and until f is released. It is quick to find ranges of one version.
-func (f *Frozen) MeasuredAt(at mesh.Vector) *Frozen {
-	measured, v := *f.holding(at), versionSetOf(at)
-	measured.blocks, measured.measured, measured.length = slices.Clone(measured.leasedBlocks()), at, 0
-	for i := range measured.blocks {
-		b := &measured.blocks[i]
-		b.length = 0
-		for _, l := range b.leaves {
-			b.length += measured.leafLength(l, &v)
-		}
-		measured.length += b.length
+// EditsSince looks into only the leaves that those edits have changed. Oldest is the oldest version that will be asked about.
+func (f *Frozen) EditsSince(since, oldest mesh.Vector, kinds PaintKinds) *RecentEdits {
+	r := &RecentEdits{frozen: f.holding(oldest), kinds: kinds, written: map[dot][]int{}, painted: map[dot][]int{}}
+	for _, b := range r.frozen.leasedBlocks() {
+		r.leaves = append(r.leaves, b.leaves...)
 	}
-	return &measured
+	old := versionSetOf(since)
+	for rank, l := range r.leaves {
+		if !l.touched.allIn(&old) {
+			r.noteWriters(rank, &old)
+		}
+		for _, run := range l.looks.lists().stacks {
+			for _, paint := range run.value.all() {
+				if !paint.by.isIn(since) {
+					addRank(r.painted, dotOf(paint.by.site, paint.by.number), rank)
+				}
+			}
+		}
+	}
+	return r
 }
+
+func (r *RecentEdits) noteWriters(rank int, old *versionSet) {
+	for _, d := range r.leaves[rank].dots {
+		if !d.real() || old.has(d) {
+			continue
+		}
+		copies := only(d)
+		if r.frozen.copies.count > 0 && r.frozen.hasRecord(d) {
+			copies = r.frozen.copiesOf(d)
+		}
+		for _, c := range copies {
+			if c != never {
+				addRank(r.written, c, rank)
+			}
+		}
+	}
+}
+
+func addRank(ranks map[dot][]int, d dot, rank int) {
+	if known := ranks[d]; len(known) == 0 || known[len(known)-1] != rank {
+		ranks[d] = append(known, rank)
+	}
+}
+
+// LeavesRead counts the leaves whose segments have been read so far, which measures the work without a clock.
+func (r *RecentEdits) LeavesRead() int { return r.read }
+
+// Brush is a run of deletions and insertions that may have cost a paint.
+type Brush struct {
+	// Cuts are the painted words that an edit deleted there, without writing any in their place. Whoever did so may paste them.
+	Cuts []string
+	// IsTypedOver means that one edit only deleted words there, and another wrote some.
+	IsTypedOver bool
+	// HasOnlyCuts means that nothing else is in doubt: any new words have the paints, and no painted line has changed its ends.
+	HasOnlyCuts bool
+	// At is where it begins in the base of its Lines, which set it.
+	At int
+
+	first, last spot
+	cutters     latest
+}
+
+// spot names a segment by its leaf's rank and its own.
+type spot struct{ leaf, segment int }
+
+func (s spot) before(t spot) bool {
+	return s.leaf < t.leaf || s.leaf == t.leaf && s.segment < t.segment
+}
+
+// IsCutIn reports whether a version has all the edits that made its Cuts.
+func (b *Brush) IsCutIn(version mesh.Vector) bool {
+	v := versionSetOf(version)
+	return b.cutters.allIn(&v)
+}
+
+// Brushes gives them in order. The later of the two sides must be one of the recent edits.
+// It leaves out a replacement whose new words have every paint of the old, as those strictly inside a paint do.
+func (r *RecentEdits) Brushes(painting, writing Edits) []Brush {
+	s := brushSearch{RecentEdits: r, painting: painting, before: versionSetOf(writing.From), after: versionSetOf(writing.To)}
+	ranks := r.written[lastDot(writing)]
+	if s.followsPainting = painting.To.Includes(writing.To); s.followsPainting {
+		ranks = s.withStarts(r.painted[lastDot(painting)])
+	}
+	next := 0
+	for i, rank := range ranks {
+		for next = max(next, rank); next < len(r.leaves) && (next == rank || s.needsNextLeaf()); next++ {
+			s.readLeaf(next)
+		}
+		if i+1 == len(ranks) || ranks[i+1] > next {
+			s.endRun(nil)
+			s.reshaped = s.reshaped[:0]
+		}
+	}
+	return s.inOrder()
+}
+
+// lastDot is that of the only edit.
+func lastDot(e Edits) dot {
+	for site := range mesh.Site(mesh.Sites) {
+		if e.To[site] > e.From[site] {
+			return dotOf(site, e.To[site])
+		}
+	}
+	return never
+}
+
+// UnpaintedInserts gives all that each of some edits inserted outside the paints of others, with a NUL after each edit's.
+// It reads every leaf that the writing edits have touched.
+func (r *RecentEdits) UnpaintedInserts(painting, writing Edits) string {
+	before, after := versionSetOf(writing.From), versionSetOf(writing.To)
+	isPaint := func(x layer) bool { return !x.spared && painting.have(x.by) && r.kinds.IsLook(x.key, x.value) }
+	var order []dot
+	inserts := map[dot][]byte{}
+	for _, l := range r.leaves {
+		if l.touched.allIn(&before) {
+			continue
+		}
+		r.read++
+		char := 0
+		for s, body := range l.all() {
+			in := l.dots.insertion(s)
+			isNew := !r.frozen.inserted(&before, in) && r.frozen.inserted(&after, in)
+			if isNew && !slices.ContainsFunc(l.looks.lists().stacks.at(char).all(), isPaint) {
+				if inserts[in.dot] == nil {
+					order = append(order, in.dot)
+				}
+				inserts[in.dot] = append(inserts[in.dot], s.text(body)...)
+			}
+			char += s.length()
+		}
+	}
+	var all strings.Builder
+	for _, d := range order {
+		all.Write(inserts[d])
+		all.WriteByte(0)
+	}
+	return all.String()
+}
+
+func hasLineFeed(s *segment, body []byte) bool { return bytes.IndexByte(s.text(body), '\n') >= 0 }

@@ -64,9 +64,15 @@ func TestFormattingThatAMoveHadNotSeenIsKeptOrListed(t *testing.T) {
 func (o opened) syncAndCheck(base mesh.Vector) {
 	raced := document.Race{Site: 1, Base: base, Before: o.Docs[0].Version(), Formats: true}
 	o.Sync()
+	o.check(raced)
+}
+
+func (o opened) check(raced document.Race) {
 	check, now := race.NewCheck(o.Docs[0].Freeze()), o.Docs[0].Version()
 	check.Add(raced)
-	o.log(0, text.Edit{Base: now, Values: check.List(now)})
+	for _, values := range check.Lists(now) {
+		o.log(0, text.Edit{Base: now, Values: values})
+	}
 }
 
 func TestFormattingOnItsWayFromAnotherSiteIsListedIfARewriteDropsIt(t *testing.T) {
@@ -168,8 +174,8 @@ func TestCopiesOfFormattingThatSawOtherRewritesConverge(t *testing.T) {
 		differed += oneIf(!reflect.DeepEqual(copies[0].Values, copies[1].Values))
 		o.wantOneStructure(seed)
 	}
-	if differed < 10 {
-		t.Errorf("only %d pairs of copies differed", differed)
+	if differed > 0 {
+		t.Errorf("%d pairs of copies differed, though formatting is planned on its base alone", differed)
 	}
 }
 

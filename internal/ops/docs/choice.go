@@ -19,6 +19,7 @@ type Choice struct {
 	After, At string
 	Fresh     bool
 	AnyAge    bool   `json:",omitzero"` // lets package past make At from the history
+	Checked   bool   `json:"-"`         // the work reads the list To check, so the version's races must have been checked. The host sets it.
 	Caller    string // whose other heavy work this may have to wait for
 }
 
@@ -26,7 +27,7 @@ type Choice struct {
 func (o *Ops) WithReading(ctx context.Context, q Choice, work func(context.Context, *replica.Reading) error) (Text, error) {
 	ctx, cancel := context.WithTimeout(memory.WithOwner(ctx, q.Caller), node.ReadWithin)
 	defer cancel()
-	a, err := o.node.Ask(ctx, mesh.ShardOf(q.Doc), &replica.Read{Doc: q.Doc, After: q.After, At: q.At, Fresh: q.Fresh, Brief: true, Checked: true, Whole: true})
+	a, err := o.node.Ask(ctx, mesh.ShardOf(q.Doc), &replica.Read{Doc: q.Doc, After: q.After, At: q.At, Fresh: q.Fresh, Brief: true, Checked: q.Checked, Whole: true})
 	if err != nil {
 		return Text{}, node.InTime(err)
 	}

@@ -115,6 +115,7 @@ type ToCheck struct {
 
 func (o *Ops) toCheckHere(ctx context.Context, q Query) (a Answer[ToCheck], err error) {
 	var items []read.Item
+	q.Checked = true
 	a.Of, err = o.past.WithReading(ctx, q.Choice, func(ctx context.Context, r *replica.Reading) (err error) {
 		items, err = o.word.ToCheck(ctx, q.Doc, q.Caller, r)
 		return err

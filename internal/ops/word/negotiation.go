@@ -169,7 +169,7 @@ func (o *Ops) attempt(ctx context.Context, t Terms, wanted step, work func(conte
 	s := stepping{step: wanted, memory: o.allowance(t.Caller)}
 	defer s.memory.repay()
 	edit := docs.Edit{Doc: t.Doc, Author: t.Author, Digest: rand.Text()} // No two attempts make the same body.
-	base, err := o.docs.WithReading(ctx, docs.Choice{Doc: t.Doc, Fresh: true, Caller: t.Caller}, func(_ context.Context, r *replica.Reading) error {
+	base, err := o.docs.WithReading(ctx, docs.Choice{Doc: t.Doc, Fresh: true, Checked: true, Caller: t.Caller}, func(_ context.Context, r *replica.Reading) error {
 		s.Reading, s.earlier, s.version = r, negotiationOf(r), r.Open()
 		if recorded, found := s.earlier.find(wanted.ID, wanted.isReply()); found {
 			s.step = recorded

@@ -133,7 +133,7 @@ func (o *Ops) writeTurn(ctx context.Context, q Sending, s *stepping) error {
 func (o *Ops) nextFileHere(ctx context.Context, q Sending) (file WordFile, err error) {
 	writing, cancel := context.WithTimeout(ctx, wordWithin)
 	defer cancel()
-	file.Of, err = o.docs.WithReading(ctx, docs.Choice{Doc: q.Doc, At: q.Version, Fresh: q.Version == "", Caller: q.Caller}, func(_ context.Context, r *replica.Reading) error {
+	file.Of, err = o.docs.WithReading(ctx, docs.Choice{Doc: q.Doc, At: q.Version, Fresh: q.Version == "", Checked: true, Caller: q.Caller}, func(_ context.Context, r *replica.Reading) error {
 		s := stepping{step: step{UnixMS: o.node.StampMS()}, Reading: r, earlier: negotiationOf(r), version: r.Open(), memory: o.allowance(q.Caller)}
 		defer s.memory.repay()
 		err := o.writeTurn(writing, q, &s)

@@ -154,8 +154,9 @@ func (o *Ops) exportHere(ctx context.Context, q WordExport) (file WordFile, err 
 	writing, cancel := context.WithTimeout(ctx, wordWithin)
 	defer cancel()
 	var failure error
+	isChecked := q.Edition == docx.Clean && !q.Force
+	q.Checked = isChecked
 	file.Of, err = o.past.WithReading(ctx, q.Choice, func(ctx context.Context, r *replica.Reading) error {
-		isChecked := q.Edition == docx.Clean && !q.Force
 		if isChecked {
 			if err := o.checkSettled(ctx, q.Doc, q.Caller, r); err != nil {
 				return err

@@ -9,31 +9,18 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure/read"
 	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
 // cuts lists the formatted words and styled lines that some patches deleted, since a later edit may paste any of them from
 // a clipboard that lacks the formatting. The item of a passage whose paste can be told by its words follows them. Any
 // other stands on its line.
 type cuts struct {
-	comparison
+	placer
 	both *sheet.Sheet
 	// isOneEdit is false if a patch may join a cut with deletions beside it, which are not on the clipboard.
 	isOneEdit bool
-	left      func() string
-	newest    func() later
-	sought    int
-}
-
-func newCuts(c comparison, f *text.Frozen, rewriting text.Edits, both *sheet.Sheet) *cuts {
-	edits := 0
-	for site := range rewriting.To {
-		edits += int(rewriting.To[site] - rewriting.From[site])
-	}
-	return &cuts{
-		comparison: c, both: both, isOneEdit: edits == 1,
-		left:   sync.OnceValue(func() string { return c.actual.Text(0, c.actual.Len()) }),
-		newest: sync.OnceValue(func() later { return newLater(sheet.At(f, f.Version()), f.Diff(rewriting.From, f.Version())) }),
-	}
+	hasWords  func(passage string) bool
 }
 
 func (c *cuts) note(dropped []cut) {
@@ -56,19 +43,31 @@ func (c *cuts) noteLine(line sheet.Paragraph, p text.Patch) {
 		read.NoteLost(c.lost, c.base, line.From, passage)
 		return
 	}
-	if isTelling && c.isOneEdit && c.sought < read.MostSought {
-		if c.sought++; !strings.Contains(c.left(), passage) {
-			read.NoteCut(c.lost, passage)
-			return
-		}
+	if isTelling && c.isOneEdit && len(c.lost) < read.MostSought && !c.hasWords(passage) {
+		read.NoteCut(c.lost, passage)
+		return
 	}
 	from, to := max(line.From, p.At), min(line.To, p.At+p.Delete)
-	words := strings.Join(read.WholeWords(c.base, from, min(to, from+len(passage))), " ")
-	// A line with no ID is known by its words. By those of the base, each of a run of Backspaces would have an item.
-	if at, isThere := c.newest().find(line, from); isThere {
-		read.NoteLost(c.lost, c.newest().sheet, at, words)
+	c.noteOn(line, from, strings.Join(read.WholeWords(c.base, from, min(to, from+len(passage))), " "))
+}
+
+// placer puts items on the lines of a base, as those now are.
+type placer struct {
+	lost   map[string]string
+	base   *sheet.Sheet
+	newest func() later
+}
+
+func newPlacer(lost map[string]string, f *text.Frozen, at mesh.Vector, base *sheet.Sheet) placer {
+	return placer{lost, base, sync.OnceValue(func() later { return newLater(sheet.At(f, f.Version()), f.Diff(at, f.Version())) })}
+}
+
+// noteOn prefers the newest line, since one with no ID is known by its words. By those of the base, each of a run of Backspaces would have an item.
+func (p placer) noteOn(line sheet.Paragraph, at int, words string) {
+	if now, isThere := p.newest().find(line, at); isThere {
+		read.NoteLost(p.lost, p.newest().sheet, now, words)
 	} else {
-		read.NoteLost(c.lost, c.base, from, words)
+		read.NoteLost(p.lost, p.base, at, words)
 	}
 }
 

@@ -70,24 +70,31 @@ func carried(base *sheet.Sheet, cuts []cut, patches []text.Patch) map[string]boo
 	return found
 }
 
-// dropped gives the cuts whose formatting no new words have. It is given the patches as their author made them.
-func (c comparison) dropped(stretches []sheet.Span, marks []sheet.FirstMark, whole []text.Patch, written *written) (dropped []cut) {
+// droppedWords gives the cuts whose formatting no new words have. It is given the patches as their author made them.
+func (c comparison) droppedWords(stretches []sheet.Span, whole []text.Patch, written *written) (dropped []cut) {
 	cuts := c.cutsOf(stretches)
 	isCarried := carried(c.base, cuts, whole)
 	for i, cut := range cuts {
 		words, heirs := strings.TrimSpace(c.base.Text(cut.From, cut.To)), written.with(cut.Look)
-		isKept := strings.TrimSpace(heirs) != "" && (words == "" || isCarried[strconv.Itoa(i)])
+		isKept := strings.TrimSpace(heirs) != "" && (words == "" || isCarried[strconv.Itoa(i)] && !c.isTypedOver[cut.patch.At])
 		// Words with nothing in their place have heirs only if all of them were moved.
 		if !isKept || cut.patch.Insert == "" && !strings.Contains(heirs, words) {
 			dropped = append(dropped, cut)
 		}
 	}
+	return dropped
+}
+
+// droppedLines gives the cuts that took a styled line's end, or all its words, and put nothing in their place.
+func (c comparison) droppedLines(marks []sheet.FirstMark) (dropped []cut) {
 	lines := sync.OnceValue(func() map[sheet.ID][]int { return linesByID(c.actual) })
 	for _, m := range marks {
-		for _, cut := range c.cutsOf([]sheet.Span{{From: m.At, To: m.At + 1}}) {
-			hasMoved := cut.patch.At <= cut.line.From && lines()[m.Stored.ID()] != nil
-			if strings.TrimSpace(cut.patch.Insert) == "" && !hasMoved {
-				dropped = append(dropped, cut)
+		line := c.base.ParagraphAt(m.At)
+		for _, p := range deleting(c.patches, max(line.From, m.At-1), m.At+1) {
+			takesEnd, takesWords := p.At+p.Delete > m.At, p.At <= line.From
+			hasMoved := takesEnd && takesWords && lines()[m.Stored.ID()] != nil
+			if hasNoHeir := strings.TrimSpace(p.Insert) == "" || c.isTypedOver[p.At]; hasNoHeir && (takesEnd || takesWords) && !hasMoved {
+				dropped = append(dropped, cut{line: line, patch: p})
 			}
 		}
 	}

@@ -1,6 +1,7 @@
 package race
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -13,33 +14,49 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/text"
 )
 
-// mostSearched bounds the stretches whose words are looked for in all that was written.
-const mostSearched = 1000
-
-// noteLosses adds a register for each line whose formatting by some edits was lost to the patches of others.
-// It judges by the sheet that has both, since no entry says what its planner had seen.
-func noteLosses(lost map[string]string, f *text.Frozen, rewriting, formatting text.Edits, both *sheet.Sheet) {
-	f = f.MeasuredAt(rewriting.From)
+// noteLosses adds a register for each of some lines whose formatting by one side of a pair was lost to the patches of the other.
+// It judges by the sheet that has both. HasWords searches the whole of the newest text.
+func noteLosses(lost map[string]string, lines text.Lines, p pair, both *sheet.Sheet, hasWords func(string) bool) {
+	f, rewriting, formatting := lines.Text, p.rewriting, p.formatting
 	patches := f.Diff(rewriting.From, rewriting.To)
 	changed := stored.ReformattedBetween(f, rewriting.From, formatting.From, formatting.To, patches)
-	if changed == nil {
+	if changed.IsEmpty() {
 		return
 	}
 	base := sheet.AsOf(f, rewriting.From, formatting.From)
 	informed := sheet.NewPlan(changed.Over(base), vocab.NoEdit, 0)
 	whole := patches
 	if len(patches) > 1 && rewriting.From == formatting.To {
-		whole = rejoined(base, patches, f.Diff(formatting.From, formatting.To))
+		whole = rejoined(base, patches, f.Diff(p.base, rewriting.From))
 	}
 	rewrite.Apply(informed, whole)
-	c := comparison{base, sheet.AsOf(f, rewriting.To, rewriting.To.Join(formatting.To)), informed.Sheet, patches, lost}
+	c := comparison{base, sheet.AsOf(f, rewriting.To, rewriting.To.Join(formatting.To)), informed.Sheet, patches, lost, map[int]bool{}}
+	for _, b := range lines.Brushes {
+		c.isTypedOver[b.At] = c.isTypedOver[b.At] || b.IsTypedOver
+	}
 	marks := slices.DeleteFunc(slices.Clone(changed.Marks()), func(m sheet.FirstMark) bool {
 		return !m.IsStyled || read.IsListed(both, read.FormattingPrefix+string(m.Stored.ID()))
 	})
 	written := c.readWritten()
 	read.NoteMissed(lost, base, c.checkWords(changed.Stretches(), written), c.checkLines(marks), patches)
-	newCuts(c, f, rewriting, both).note(c.dropped(changed.Stretches(), marks, whole, written))
+	cuts := &cuts{placer: newPlacer(lost, f, rewriting.From, base), both: both, isOneEdit: rewriting.To.Sum() == rewriting.From.Sum()+1, hasWords: hasWords}
+	cuts.note(append(c.droppedWords(changed.Stretches(), whole, written), c.droppedLines(marks)...))
 }
+
+// noteUncompared adds a register for each of some lines that has a brush.
+func noteUncompared(lost map[string]string, lines text.Lines, p pair) {
+	base := sheet.At(lines.Text, p.rewriting.From)
+	placer, end := newPlacer(lost, lines.Text, p.rewriting.From, base), -1
+	for _, b := range lines.Brushes {
+		if b.At > end {
+			line := base.ParagraphAt(b.At)
+			placer.noteOn(line, b.At, cmp.Or(strings.Join(b.Cuts, " "), base.Text(line.From, min(line.To, line.From+longestQuoted))))
+			end = line.To
+		}
+	}
+}
+
+const longestQuoted = 200
 
 // rejoined makes one again of the patches that only some earlier ones, which led to their base, have parted.
 func rejoined(base *sheet.Sheet, patches, earlier []text.Patch) (whole []text.Patch) {
@@ -65,14 +82,16 @@ type comparison struct {
 	base, actual, informed *sheet.Sheet
 	patches                []text.Patch
 	lost                   map[string]string
+	// isTypedOver has the offsets of patches that join one edit's cut with another's typing. Those new words are no heirs, since the old may yet be pasted.
+	isTypedOver map[int]bool
 }
 
 func (c comparison) checkWords(stretches []sheet.Span, written *written) (doubtful []sheet.Span) {
-	for i, stretch := range stretches {
+	for _, stretch := range stretches {
 		at, words := c.deletedOf(stretch)
 		if len(words) > 0 && written.lacks(stretch.Look) {
 			read.NoteLost(c.lost, c.base, at, quoteOf(words))
-		} else if len(words) > 0 && (i >= mostSearched || !written.hasCarried(words, stretch.Look)) {
+		} else if len(words) > 0 && !written.hasCarried(words, stretch.Look) {
 			doubtful = append(doubtful, stretch)
 		}
 	}

@@ -3,14 +3,18 @@
 //
 // The law: formatting is on the words that stand for its words, or is on the list To check, or was removed by someone
 // who could see it. A planner keeps that law for the edits that its site has merged (stored/reformatted.go). For the
-// rest, every replica notes a document.Race whenever it applies an edit whose base may lack one of the other kind, and
-// later makes a Check. The result is logged as an edit of its own, so a version reads the same at every site.
+// rest, every replica notes a document.Race whenever it applies an edit that may have missed one of the other kind, and
+// later makes a Check. The result is logged as edits of their own, so a version reads the same at every site.
+//
+// A race costs only the leaves of its own edit, and the lines in which that has met another.
 package race
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/sheet"
@@ -24,33 +28,56 @@ import (
 // not list again what a person has confirmed meanwhile.
 const listedKey = "races-listed"
 
-// mostListed keeps one edit small enough to travel in the log. The next Check gives the rest.
-const mostListed = 100
+const (
+	// mostListed keeps one edit small enough to travel in the log, and mostLists bounds the edits of one Check.
+	mostListed, mostLists = 100, 50
+	// mostCompared bounds the characters that one Check compares. It lists any further lines without comparing, so it never falls far behind.
+	mostCompared = 4 << 20
+	// charsPerLines is what comparing costs for any lines, however short.
+	charsPerLines = 1000
+	// mostCutsListed bounds the earlier deletions that one formatting lists without looking whether their words were pasted.
+	mostCutsListed = 100
+)
+
+var paintKinds = text.PaintKinds{
+	IsLook: func(key, _ string) bool { return vocab.IsFormatting(key) },
+	IsMark: func(key, value string) bool { return sheet.IsIDKey(key) && value != "" },
+}
 
 // Check gathers what some of a text's races have cost.
 type Check struct {
-	text    *text.Frozen
-	brushes *text.Brushes // since oldest
-	oldest  mesh.Vector
-	newest  *sheet.Sheet
-	listed  []mesh.Vector
-	lost    map[string]string
-	since   map[string]mesh.Vector // for each of those, what the bases of all its races have
+	// Measure is given all the work on edits that have met, so that their authors can pay for it.
+	Measure func(work func())
+	// Fault is the first panic of a comparison, whose lines were then listed.
+	Fault error
+
+	text          *text.Frozen
+	recent        *text.RecentEdits
+	first, oldest mesh.Vector // with which recent was made
+	newest        *sheet.Sheet
+	words         *string // of the newest text, once a cut has needed them
+	listed        []mesh.Vector
+	compared      int
+	lost          map[string]string
+	since         map[string]mesh.Vector // for each of those, what the bases of all its races have
 }
 
 // NewCheck begins with none.
 func NewCheck(f *text.Frozen) *Check {
 	newest := sheet.At(f, f.Version())
 	return &Check{
-		text: f, oldest: f.Version(), newest: newest, listed: listedIn(newest),
+		Measure: func(work func()) { work() },
+		text:    f, first: f.Version(), oldest: f.Version(), newest: newest, listed: listedIn(newest),
 		lost: map[string]string{}, since: map[string]mesh.Vector{},
 	}
 }
 
-// Expect goes through the text once for all the races whose bases have a version. Add would do that for each.
-func (c *Check) Expect(oldest mesh.Vector) {
-	if oldest = oldest.Meet(c.oldest).Join(c.text.Watermark()); c.brushes == nil || oldest != c.oldest {
-		c.oldest, c.brushes = oldest, c.text.BrushesSince(oldest)
+// Expect finds the leaves of all the races from one on, whose bases have a version. Add would do that for each.
+func (c *Check) Expect(first document.Race, oldest mesh.Vector) {
+	watermark := c.text.Watermark()
+	since, oldest := first.Before.Meet(c.first).Join(watermark), oldest.Meet(c.oldest).Join(watermark)
+	if c.recent == nil || since != c.first || oldest != c.oldest {
+		c.first, c.oldest, c.recent = since, oldest, c.text.EditsSince(since, oldest, paintKinds)
 	}
 }
 
@@ -60,9 +87,71 @@ func (c *Check) Add(r document.Race) {
 		return
 	}
 	r.Base = r.Base.Join(c.text.Watermark())
-	c.Expect(r.Base)
-	for key, value := range c.lossesOf(without(r, c.listed)) {
-		since := r.Base
+	c.Expect(r, r.Base)
+	base := c.unlistedFrom(r)
+	edit := text.Edits{From: r.Before, To: r.After()}
+	if unseen := (text.Edits{From: base, To: r.Before}); r.Formats && unseen.From != unseen.To {
+		p := pair{formatting: edit, rewriting: unseen, base: base}
+		c.checkPair(r, p, c.withoutPastCuts(c.recent.Brushes(edit, unseen), p, r.Seen))
+	}
+	if unseen := (text.Edits{From: base.Join(r.Merged), To: r.Before}); r.Rewrites && unseen.From != unseen.To {
+		c.checkPair(r, pair{formatting: unseen, rewriting: edit, base: base}, c.recent.Brushes(unseen, edit))
+	}
+}
+
+// A pair is the two sides of a race, and the base of whichever came second.
+type pair struct {
+	formatting, rewriting text.Edits
+	base                  mesh.Vector
+}
+
+// unlistedFrom is an edit's base, with the edits beside which its races have been listed.
+func (c *Check) unlistedFrom(r document.Race) mesh.Vector {
+	for _, version := range c.listed {
+		if version[r.Site] > r.Before[r.Site] {
+			r.Base = r.Base.Join(version.Meet(r.Before))
+		}
+	}
+	return r.Base
+}
+
+// withoutPastCuts spares a wide formatting on an old base an item for each deletion since then. A deletion that its site
+// had applied came first, and has cost nothing unless its words were written again where the formatting does not reach.
+func (c *Check) withoutPastCuts(brushes []text.Brush, p pair, seen mesh.Vector) []text.Brush {
+	isPast := func(b text.Brush) bool { return b.HasOnlyCuts && b.IsCutIn(seen) }
+	if len(brushes) <= mostCutsListed {
+		return brushes
+	}
+	c.Measure(func() {
+		elsewhere := c.recent.UnpaintedInserts(p.formatting, p.rewriting)
+		isPasted := func(words string) bool {
+			c.compared += len(elsewhere) / searchedPerChar
+			return c.compared > mostCompared || strings.Contains(elsewhere, words)
+		}
+		brushes = slices.DeleteFunc(brushes, func(b text.Brush) bool { return isPast(b) && !slices.ContainsFunc(b.Cuts, isPasted) })
+	})
+	return brushes
+}
+
+// searchedPerChar is the bytes that take as long to search as one character takes to compare.
+const searchedPerChar = 2000
+
+// checkPair leaves out what the edits themselves have listed, and what is listed now.
+func (c *Check) checkPair(r document.Race, p pair, brushes []text.Brush) {
+	if len(brushes) == 0 {
+		return
+	}
+	lost, both := map[string]string{}, sheet.At(c.text, r.After())
+	c.Measure(func() {
+		for lines := range c.recent.LinesOf(brushes, p.base) {
+			c.checkLines(lost, p, lines, both)
+		}
+	})
+	for key, value := range lost {
+		if read.IsListed(both, key) || read.IsListed(c.newest, key) {
+			continue
+		}
+		since := p.base
 		if earlier, found := c.since[key]; found {
 			since = since.Meet(earlier)
 		}
@@ -70,21 +159,65 @@ func (c *Check) Add(r document.Race) {
 	}
 }
 
-// List gives the values of the edit that lists it, on the text's newest version, or nil if nothing is left to list.
-// It is given a version, each of whose races has been added, or was in an earlier Check that gave nil.
-func (c *Check) List(through mesh.Vector) *text.Values {
-	maps.DeleteFunc(c.lost, func(key, _ string) bool { return read.IsListed(c.newest, key) })
-	if len(c.lost) == 0 {
-		return nil
+func (c *Check) checkLines(lost map[string]string, p pair, lines text.Lines, both *sheet.Sheet) {
+	if c.compared += lines.Size + charsPerLines; c.compared <= mostCompared {
+		err := document.Contain(func() error {
+			noteLosses(lost, lines, p, both, c.hasWords)
+			return nil
+		})
+		if err == nil {
+			return
+		}
+		c.Fault = cmp.Or(c.Fault, err)
 	}
-	p := sheet.NewPlan(c.newest, vocab.NoEdit, 0)
-	for _, key := range slices.Sorted(maps.Keys(c.lost))[:min(len(c.lost), mostListed)] {
-		p.SetValue(key, read.WithSince(c.lost[key], c.since[key]))
+	noteUncompared(lost, lines, p)
+}
+
+// hasWords reports whether the newest text has a passage. It is asked only of formatted words that were cut.
+func (c *Check) hasWords(passage string) bool {
+	if c.words == nil {
+		c.words = new(c.newest.Text(0, c.newest.Len()))
 	}
-	if len(c.lost) <= mostListed {
-		p.SetValue(listedKey, fmt.Sprint(through[0], through[1], through[2]))
+	return strings.Contains(*c.words, passage)
+}
+
+// AddUnknown is for a race that could not be checked. Its item stands on no line.
+func (c *Check) AddUnknown(r document.Race) {
+	if c.unlistedFrom(r) != r.Before {
+		key, value := read.UnknownLoss()
+		c.lost[key], c.since[key] = value, r.Base
 	}
-	return p.Emit(text.Editing).Values
+}
+
+// HasFound reports whether any race so far has cost something that the text does not list.
+func (c *Check) HasFound() bool { return len(c.lost) > 0 }
+
+// IsFull reports whether further races should be left to the next Check.
+func (c *Check) IsFull() bool { return len(c.lost) >= mostListed*mostLists }
+
+// Work counts the leaves that have been read, and the characters that were to be compared.
+func (c *Check) Work() (leaves, compared int) {
+	if c.recent == nil {
+		return 0, 0
+	}
+	return c.recent.LeavesRead(), c.compared
+}
+
+// Lists gives the values of the edits that list what was found. They must be logged in order, on the text's newest version.
+// It is given a version, each of whose races has been added, or has ended. The next Check finds whatever these had no room for.
+func (c *Check) Lists(through mesh.Vector) (lists []*text.Values) {
+	left := len(c.lost)
+	for keys := range slices.Chunk(slices.Sorted(maps.Keys(c.lost))[:min(left, mostListed*mostLists)], mostListed) {
+		p := sheet.NewPlan(c.newest, vocab.NoEdit, 0)
+		for _, key := range keys {
+			p.SetValue(key, read.WithSince(c.lost[key], c.since[key]))
+		}
+		if left -= len(keys); left == 0 {
+			p.SetValue(listedKey, fmt.Sprint(through[0], through[1], through[2]))
+		}
+		lists = append(lists, p.Emit(text.Editing).Values)
+	}
+	return lists
 }
 
 func listedIn(s *sheet.Sheet) (versions []mesh.Vector) {
@@ -95,33 +228,4 @@ func listedIn(s *sheet.Sheet) (versions []mesh.Vector) {
 		}
 	}
 	return versions
-}
-
-// without leaves out the edits with which an edit's races have been listed.
-func without(r document.Race, listed []mesh.Vector) document.Race {
-	for _, version := range listed {
-		if version[r.Site] > r.Before[r.Site] {
-			r.Base = r.Base.Join(version.Meet(r.Before))
-		}
-	}
-	return r
-}
-
-// lossesOf gives registers, by their keys. It leaves out what the edits themselves have listed.
-// It reads the text only for edits that have met, since in a busy document nearly all that race are far apart.
-func (c *Check) lossesOf(r document.Race) map[string]string {
-	edit, unseen := text.Edits{From: r.Before, To: r.After()}, text.Edits{From: r.Base, To: r.Before}
-	formats, rewrites := r.Formats && c.brushes.MayHaveMet(edit, unseen), r.Rewrites && c.brushes.MayHaveMet(unseen, edit)
-	if !formats && !rewrites {
-		return nil
-	}
-	lost, after := map[string]string{}, sheet.At(c.text, edit.To)
-	if formats {
-		noteLosses(lost, c.text, unseen, edit, after)
-	}
-	if rewrites {
-		noteLosses(lost, c.text, edit, unseen, after)
-	}
-	maps.DeleteFunc(lost, func(key, _ string) bool { return read.IsListed(after, key) })
-	return lost
 }

@@ -49,6 +49,11 @@ func NoteLost(values map[string]string, base *sheet.Sheet, at int, words string)
 	(&rewriting{base: base, values: values}).note(base.ParagraphAt(at), words)
 }
 
+// UnknownLoss gives the register for a race that could not be checked. No line has its key, so its item is loose.
+func UnknownLoss() (key, value string) {
+	return FormattingPrefix + "-unknown", raced + moved + extent{}.String() + "\n(place unknown: check recent formatting)"
+}
+
 // hasRaced reports whether the register with a key has an item on the list, or will once its line is back.
 func hasRaced(s *sheet.Sheet, key string) bool { return racedMove(s.RivalValues(key)) != "" }
 

@@ -1,10 +1,12 @@
 package stored
 
 import (
+	"cmp"
 	"iter"
 	"math"
 	"slices"
 	"strings"
+	"unicode"
 
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure/format11"
@@ -21,16 +23,23 @@ type Reformatted struct {
 	looks     []sheet.Span // each with the look that it is to be taken to have
 	formatted []sheet.Span // the same characters, each stretch with the keys that have changed in all of it
 	marks     []sheet.FirstMark
+	isPartial bool // some characters were not compared
 }
+
+// IsEmpty is true if no change was found. It may be nil, as for Over and Answers.
+func (r *Reformatted) IsEmpty() bool { return r == nil || r.looks == nil && r.marks == nil }
 
 // These bound what is read on a replica's loop: the runs that are compared, and the characters that are searched for a line's end.
 const mostReformatted, mostSearched = 8192, 64 << 10
 
 // ReformattedUnder looks only at the characters that some patches may write again, and at the ends of the lines that they may split.
-// It returns nil if those are as they were.
+// It returns nil if those are all known to be as they were.
 func ReformattedUnder(d *text.Doc, base mesh.Vector, patches []text.Patch) *Reformatted {
-	if base == d.Version() || !d.MayHaveValues() || d.MayHavePins(format11.PinKinds) && !isConverted(d, base) {
+	if base == d.Version() || !d.MayHaveValues() {
 		return nil
+	}
+	if d.MayHavePins(format11.PinKinds) && !isConverted(d, base) {
+		return &Reformatted{isPartial: true}
 	}
 	var places []sheet.Span
 	left := mostSearched
@@ -47,8 +56,51 @@ func ReformattedUnder(d *text.Doc, base mesh.Vector, patches []text.Patch) *Refo
 	if places == nil {
 		return nil
 	}
-	return compareLooks(d, since(base, d), places, func() *sheet.Sheet { return sheet.Live(d, d.Version()) })
+	r := compareLooks(d, since(base, d), places, func() *sheet.Sheet { return sheet.Live(d, d.Version()) })
+	if left <= 0 {
+		r = cmp.Or(r, new(Reformatted))
+		r.isPartial = true
+	}
+	return r
 }
+
+// Answers reports whether a plain edit that is planned Over this leaves nothing to check of the formatting that d has.
+// It is then as good as an edit of the newest version. That is not so if the formatted words may go elsewhere: the rule for
+// plain edits follows no words from one patch to another, and a person may paste them from a clipboard that lacks the formatting.
+func (r *Reformatted) Answers(d *text.Doc, base mesh.Vector, patches []text.Patch, isByAgent bool) bool {
+	return r == nil || !r.isPartial && isByAgent && !mayMoveWords(d, base, patches)
+}
+
+// mayMoveWords is true if one patch writes a word that another deletes, or if they are too long to tell.
+func mayMoveWords(d *text.Doc, base mesh.Vector, patches []text.Patch) bool {
+	if len(patches) == 1 {
+		return false
+	}
+	const several = -1
+	deleters, left := map[string]int{}, mostSearched
+	for i, p := range patches {
+		if left -= searchStep + p.Delete + len(p.Insert); left < 0 {
+			return true
+		}
+		for word := range strings.FieldsFuncSeq(d.Slice(base, p.At, p.At+p.Delete), isBetweenWords) {
+			if other, found := deleters[word]; found && other != i {
+				deleters[word] = several
+			} else {
+				deleters[word] = i
+			}
+		}
+	}
+	for i, p := range patches {
+		for word := range strings.FieldsFuncSeq(p.Insert, isBetweenWords) {
+			if deleter, found := deleters[word]; found && deleter != i {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func isBetweenWords(c rune) bool { return !unicode.IsLetter(c) && !unicode.IsDigit(c) }
 
 const searchStep = 256
 
@@ -116,7 +168,7 @@ func compareLooks(d painted, c comparison, places []sheet.Span, openNewest func(
 			at, were, are = at+length, after(were, length), after(are, length)
 		}
 	}
-	if all.looks == nil && all.marks == nil {
+	if all.isPartial = left <= 0; all.IsEmpty() && !all.isPartial {
 		return nil
 	}
 	return &all
@@ -149,7 +201,7 @@ func isConverted(d *text.Doc, at mesh.Vector) bool {
 
 // Over gives the sheet of that base on which to plan.
 func (r *Reformatted) Over(base *sheet.Sheet) *sheet.Sheet {
-	if r == nil {
+	if r.IsEmpty() {
 		return base
 	}
 	return base.Relooked(func(from, _ int) []sheet.Span {
@@ -159,14 +211,11 @@ func (r *Reformatted) Over(base *sheet.Sheet) *sheet.Sheet {
 }
 
 // missed is for an edit that states its structure, and so cannot take over what its site has merged since its base.
-// It gives the registers that list the formatting which either of those would cost the other.
-func (v *Version) missed(p *sheet.Plan, paints []text.Paint) map[string]string {
+// It gives the registers that list the formatting which its patches would cost.
+func (v *Version) missed(p *sheet.Plan) map[string]string {
 	f, base, values := v.frozen, v.at, map[string]string{}
 	if f == nil || base == f.Version() {
 		return values
-	}
-	if own, marks := read.FormattedBy(paints), p.FirstMarks(); len(own)+len(marks) > 0 {
-		read.NoteMissed(values, p.Base(), own, marks, f.Diff(base, f.Version()))
 	}
 	patches := p.Patches()
 	if theirs := reformatted(f, since(base, f), patches, p.Base()); theirs != nil {

@@ -71,15 +71,14 @@ func TestFormattingThatRacedWithAnyCutIsListed(t *testing.T) {
 		r.listAll(r.anySite())
 		paste("after the check")
 
-		items, s := r.listed(r.anySite()), r.Sheet(0)
+		items := r.listed(r.anySite())
 		both := words[max(from, boldFrom):max(from, boldFrom, min(to, boldTo))]
-		typed := strings.Index(r.Text(0), "Q")
-		switch isKept := typed >= 0 && s.LookAt(typed).Get("bold") != ""; {
+		switch {
 		case both == "" && then.Delete == 0:
 			if apart++; len(items) > 0 && then.Insert == "" {
 				t.Errorf("seed %d: a cut of other words has listed %+v", seed, items)
 			}
-		case strings.TrimSpace(both) == "" || isKept:
+		case strings.TrimSpace(both) == "":
 		case when == "never":
 			unpasted++
 			needless += len(items)

@@ -36,7 +36,7 @@ func startRacing(seed uint64) *racing {
 	}
 	r.sites = start(lines)
 	r.Applied = func(site mesh.Site, before mesh.Vector, e *text.Edit, _ text.Change) {
-		r.races[site] = append(r.races[site], document.Race{Site: e.Site, Base: e.Base, Before: before, Formats: true, Rewrites: true})
+		r.races[site] = append(r.races[site], document.Race{Site: e.Site, Base: e.Base, Before: before, Seen: e.Seen, Formats: true, Rewrites: true})
 	}
 	return r
 }
@@ -81,16 +81,20 @@ func (r *racing) operate(site mesh.Site, base mesh.Vector, request operation.Req
 
 // list has one site log what it finds, and reports whether that was anything.
 func (r *racing) list(site mesh.Site) bool {
-	e := r.newEdit(site, r.Docs[site].Version())
-	check := race.NewCheck(r.Docs[site].Freeze())
+	base, check := r.Docs[site].Version(), race.NewCheck(r.Docs[site].Freeze())
 	for _, raced := range r.races[site] {
 		check.Add(raced)
 	}
-	if e.Values = check.List(e.Base); e.Values != nil {
+	if check.Fault != nil {
+		panic(check.Fault)
+	}
+	for _, values := range check.Lists(base) {
+		e := r.newEdit(site, base)
+		e.Values = values
 		r.Add(e)
 		r.Sync()
 	}
-	return e.Values != nil
+	return check.HasFound()
 }
 
 func (r *racing) listed(site mesh.Site) []read.Item {
@@ -302,7 +306,7 @@ func TestFormattingThatRacedWithTheCutOfOneWordIsListedOnceThatIsPasted(t *testi
 }
 
 // A busy document has hundreds of races a second. If each were read, the checks would never catch up.
-func TestARaceOfEditsThatAreFarApartReadsNothing(t *testing.T) {
+func TestARaceOfEditsThatAreFarApartComparesNothing(t *testing.T) {
 	r := startRacing(1)
 	base, end := r.Docs[0].Version(), r.Sheet(0).Len()
 	r.operate(0, base, operation.Request{Operations: []op{{Op: "format", From: 6, To: 11, Set: look{"bold": true}}}})
@@ -310,8 +314,9 @@ func TestARaceOfEditsThatAreFarApartReadsNothing(t *testing.T) {
 	r.Sync()
 	for site, races := range r.races {
 		check := race.NewCheck(r.Docs[site].Freeze())
-		if n := testing.AllocsPerRun(1, func() { check.Add(races[len(races)-1]) }); n > 0 {
-			t.Errorf("site %d allocates %v times", site, n)
+		check.Add(races[len(races)-1])
+		if leaves, compared := check.Work(); leaves > 1 || compared > 0 {
+			t.Errorf("site %d reads %d leaves, and compares %d characters", site, leaves, compared)
 		}
 	}
 }

@@ -76,9 +76,14 @@ func HasRanges(look text.Look) bool {
 
 // Formatting is a look without its ranges, and without a paragraph's mark.
 func Formatting(look text.Look) text.Look {
-	_, formatting := look.Split("A")
+	_, formatting := look.Split(firstFormattingKey)
 	return formatting
 }
+
+const firstFormattingKey = "A"
+
+// IsFormatting reports whether a key of a look is in that part.
+func IsFormatting(key string) bool { return key >= firstFormattingKey }
 
 // Range is some neighbouring characters that have one range's key. Edits can leave several with one ID.
 type Range struct {
