@@ -30,7 +30,7 @@ test-perf:
 include web/web.mk clients/python/python.mk
 
 # Static binaries, the clients' packages and their checksums, in out/VERSION.
-VERSION ?= 0.4.0
+VERSION ?= 0.5.0
 PLATFORMS ?= linux/amd64 linux/arm64 darwin/arm64
 release: web/node_modules/.package-lock.json python-tools
 	deploy/release.sh $(VERSION) out/$(VERSION) $(PLATFORMS)

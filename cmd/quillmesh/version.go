@@ -18,7 +18,7 @@ func init() {
 }
 
 // release is this source's number, unless `make release` is given another.
-var release = "0.4.0"
+var release = "0.5.0"
 
 // build is the release, and the commit if Go stamped one, which tells apart the builds between two releases.
 func build() string {

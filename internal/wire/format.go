@@ -15,7 +15,7 @@ const (
 	// BaseFormat is that of a blank store. Every later one is turned on while the cluster runs.
 	BaseFormat = 12
 	// NewestFormat is the last that this build reads. It can write any from BaseFormat to this.
-	NewestFormat = 13
+	NewestFormat = 14
 	// never is the format of whatever names none, so that it cannot be written.
 	never = math.MaxInt32
 )

@@ -20,7 +20,7 @@ import (
 var atNewNode = map[string]string{"matter": "", "order": "format 13", "needs": "format 13", "month": "format 13", "mentions": "format 13", "replies": "a new reply"}
 
 func TestNoClientTakesAnOldNodesAnswerToANewRequest(t *testing.T) {
-	c := labtest.StartWithClient(t, lab.Config{Secure: true, Binary: labtest.Released(t), Sizes: [3]int{2, 1, 1}, Delays: &lab.Delays{}})
+	c := labtest.StartWithClient(t, lab.Config{Secure: true, Binary: labtest.OfBaseFormat(t), Sizes: [3]int{2, 1, 1}, Delays: &lab.Delays{}})
 	s := newScene(t, c, route{}, 1)
 	s.prepare(write{})
 	s.Want(201, s.ask("PUT /v1/docs/acme.lease"))

@@ -20,6 +20,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/lab"
 	"quillmesh.dev/quillmesh/internal/lab/labtest"
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 var (
@@ -358,7 +359,7 @@ func TestASiteReturnsToDonorsOfTheLastReleaseAndOnADiskFromBeforeTheUpgrade(t *t
 		t.Skip("it needs -upgrade")
 	}
 	t.Parallel()
-	l, newer := newLedger(t, labtest.Released(t)), labtest.Binary(t)
+	l, newer := newLedger(t, labtest.OfBaseFormat(t)), labtest.Binary(t)
 	l.work(l.Nodes, 300, 0)
 	l.work(l.Nodes, 0, 300)
 	for _, i := range l.random.Perm(3) {
@@ -371,7 +372,7 @@ func TestASiteReturnsToDonorsOfTheLastReleaseAndOnADiskFromBeforeTheUpgrade(t *t
 	n := l.Nodes[l.random.IntN(3)]
 	l.must(n.SaveDisk("format 12"))
 	l.work(l.Nodes, manyNew, 250)
-	l.must(l.clientOf("admin", auth.Administrator, l.Nodes...).TurnOnFormat(l.Context(), labtest.ReleasedFormat+1))
+	l.must(l.clientOf("admin", auth.Administrator, l.Nodes...).TurnOnFormat(l.Context(), int(wire.ListIndex.Format())))
 	l.isUpgraded = true
 	l.setRules()
 	l.work(l.Nodes, manyNew, 250)

@@ -20,7 +20,7 @@ import (
 func TestTheFirstCursorOfAnUpgradedClusterMissesNothing(t *testing.T) {
 	t.Parallel()
 	program := labtest.Binary(t)
-	r := &rig{Client: labtest.StartWithClient(t, lab.Config{Binary: labtest.Released(t)})}
+	r := &rig{Client: labtest.StartWithClient(t, lab.Config{Binary: labtest.OfBaseFormat(t)})}
 	var first atomic.Pointer[string]
 	var over atomic.Bool
 	var clients sync.WaitGroup

@@ -16,7 +16,7 @@ import (
 func TestIDsWithStepsOfDotsStillWorkButNoNewOneIsMade(t *testing.T) {
 	t.Parallel()
 	program := labtest.Binary(t)
-	f := &firm{rig: newRig(t, lab.Config{Binary: labtest.Released(t)})}
+	f := &firm{rig: newRig(t, lab.Config{Binary: labtest.OfBaseFormat(t)})}
 	admin := caller{f.rig, f.Nodes[0], f.Admin}
 	base := admin.ask("PUT /v1/docs/lease", "", status(201)).Version
 	admin.ask("POST /v1/docs/lease/comments", fmt.Sprintf(`{"id": "root:1", "base": %q, "from": 0, "to": 0, "text": "Why?"}`, base), status(200))

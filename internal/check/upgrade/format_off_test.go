@@ -15,7 +15,7 @@ import (
 func TestEventsAndMentionsGetFormatOffUntilTheUpgradeIsFinished(t *testing.T) {
 	t.Parallel()
 	program := labtest.Binary(t)
-	f := &firm{rig: newRig(t, lab.Config{Binary: labtest.Released(t)})}
+	f := &firm{rig: newRig(t, lab.Config{Binary: labtest.OfBaseFormat(t)})}
 	admin := caller{f.rig, f.Nodes[0], f.Admin}
 	me := admin.get("/v1/me").Name
 	base := admin.ask("PUT /v1/docs/lease", "", status(201)).Version
@@ -44,7 +44,7 @@ func TestANewKindOfSettingGetsFormatOffUntilTheUpgradeIsFinished(t *testing.T) {
 	t.Parallel()
 	program := labtest.Plant(t, "core/setting/setting.go",
 		"wire.Kinds{InBase: 5", "wire.Kinds{InBase: 4, Later: []wire.Feature{wire.Extensions}")(t)
-	f := &firm{rig: newRig(t, lab.Config{Binary: labtest.Released(t)})}
+	f := &firm{rig: newRig(t, lab.Config{Binary: labtest.OfBaseFormat(t)})}
 	admin := caller{f.rig, f.Nodes[0], f.Admin}
 	const path, body = "/v1/admin/retention", `{"seconds": 2592000}`
 	before := admin.get(path + "?fresh=true").etag

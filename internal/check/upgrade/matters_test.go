@@ -14,7 +14,7 @@ import (
 
 func TestACapCountsWhatWasChargedAndHeldBeforeTheUpgrade(t *testing.T) {
 	t.Parallel()
-	program, f := labtest.Binary(t), &firm{rig: newRig(t, lab.Config{Binary: labtest.Released(t)})}
+	program, f := labtest.Binary(t), &firm{rig: newRig(t, lab.Config{Binary: labtest.OfBaseFormat(t)})}
 	at := func(n int) caller { return caller{f.rig, f.Nodes[n%len(f.Nodes)], f.Admin} }
 	bases, edits := map[string]string{}, 0
 	for _, doc := range []string{"acme.lease", "acme.draft", "acme.deed", "letter"} {
@@ -61,7 +61,7 @@ func TestACapCountsWhatWasChargedAndHeldBeforeTheUpgrade(t *testing.T) {
 
 func TestMattersWaitForTheUpgradeAndThenTakeInEarlierCharges(t *testing.T) {
 	t.Parallel()
-	program, f := labtest.Binary(t), &firm{rig: newRig(t, lab.Config{Binary: labtest.Released(t)})}
+	program, f := labtest.Binary(t), &firm{rig: newRig(t, lab.Config{Binary: labtest.OfBaseFormat(t)})}
 	admin := caller{f.rig, f.Nodes[0], f.Admin}
 	base, edits := admin.ask("PUT /v1/docs/acme.lease", "", status(200, 201)).Version, 0
 	pay := func() {

@@ -8,7 +8,7 @@ import (
 const (
 	// ExtensionText is in each entry that the Extending program logs in the newest format.
 	ExtensionText = "~laterformat~"
-	// TooEarly, in its environment, has it write that form whatever format is on.
+	// TooEarly, in its environment, has it end each entry with a byte that the last release cannot read, whatever format is on.
 	TooEarly = "QUILLMESH_PLANTED=too-early"
 )
 
@@ -19,13 +19,14 @@ func Extending(t testing.TB) (binary string) {
 	field := strconv.Quote("\xc2\x3e\x0d" + ExtensionText) // field 1000 of a protobuf message
 	return PlantAll(t,
 		Change{file, "import (", `import ("os"; "slices"; "quillmesh.dev/quillmesh/internal/wire"`},
-		Change{file, logging, `if r.config.Shared.Format.On().Has(wire.Extensions) || tooEarly {
-				if e.Extension = ` + field + `; e.Op.Tokens != 0 {
-					e.Op.Extension = e.Extension
+		Change{file, logging, `if r.config.Shared.Format.On() == wire.NewestFormat {
+				if e.Extension += ` + field + `; e.Op.Tokens != 0 {
+					e.Op.Extension += ` + field + `
 				}
 			}
 			` + logging},
-		Change{file, "const maxLogBytes", `var tooEarly = slices.Contains(os.Environ(), "` + TooEarly + `")
+		Change{file, "Data: e.Encode(), Entry: e}); r.writable()", "Data: append(e.Encode(), tooEarly...), Entry: e}); r.writable()"},
+		Change{file, "const maxLogBytes", `var tooEarly = map[bool]string{true: "~"}[slices.Contains(os.Environ(), "` + TooEarly + `")]
 			const maxLogBytes`},
 	)(t)
 }

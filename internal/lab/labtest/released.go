@@ -11,17 +11,34 @@ import (
 
 // The last release, from which a cluster must upgrade one node at a time. Each release puts itself here.
 const (
-	ReleasedCommit = "624dc21e08c7a7f696845236ca67382eb4c52b39"
-	ReleasedName   = "0.3.1"
-	ReleasedFormat = 12
+	ReleasedCommit = "51d006aad9f5c5761703d28b7709ab24c6486646"
+	ReleasedName   = "0.4.0"
+	ReleasedFormat = 13
 )
 
-var released = sync.OnceValues(func() (string, error) { return buildCommit(ReleasedCommit) })
+// baseFormatCommit is release 0.3.1, the last whose clusters begin in wire.BaseFormat.
+const baseFormatCommit = "624dc21e08c7a7f696845236ca67382eb4c52b39"
+
+var (
+	released     = sync.OnceValues(func() (string, error) { return buildCommit(ReleasedCommit) })
+	ofBaseFormat = sync.OnceValues(func() (string, error) { return buildCommit(baseFormatCommit) })
+)
 
 // Released builds the last release's quillmesh from the repository's history, and returns its path.
 func Released(t testing.TB) string {
 	t.Helper()
-	path, err := released()
+	return mustBuild(t, released)
+}
+
+// OfBaseFormat is Released for release 0.3.1. It is for tests of what a cluster does while format 13 is still off.
+func OfBaseFormat(t testing.TB) string {
+	t.Helper()
+	return mustBuild(t, ofBaseFormat)
+}
+
+func mustBuild(t testing.TB, build func() (string, error)) string {
+	t.Helper()
+	path, err := build()
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -94,7 +94,7 @@ func describe(ctx context.Context, n *lab.Node, path string) any {
 	switch kind := answer.header.Get("Content-Type"); {
 	case answer.status != http.StatusOK:
 	case strings.HasPrefix(kind, "application/json"):
-		described["body"] = lasting(decoded(answer.body).(map[string]any))
+		described["body"] = withoutIndexed(lasting(decoded(answer.body).(map[string]any)))
 	case strings.Contains(kind, "ndjson"):
 		var lines []any
 		for _, line := range slices.SortedFunc(bytes.Lines(answer.body), bytes.Compare) { // A ledger has no order.
@@ -105,6 +105,17 @@ func describe(ctx context.Context, n *lab.Node, path string) any {
 		described["sha256"] = fmt.Sprintf("%x", sha256.Sum256(answer.body))
 	}
 	return decoded(must(json.Marshal(described)))
+}
+
+// withoutIndexed leaves out what a list of documents takes from the index, which each node makes again in the background.
+func withoutIndexed(body map[string]any) map[string]any {
+	if docs, isList := body["docs"].([]any); isList {
+		delete(body, "partial")
+		for _, doc := range docs {
+			delete(doc.(map[string]any), "open")
+		}
+	}
+	return body
 }
 
 func readNegotiations(ctx context.Context, n *lab.Node) map[string]any {

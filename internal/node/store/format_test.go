@@ -184,6 +184,12 @@ func unpackSample(stamp string, n *lab.Node) {
 	must(0, unpack(rootIn(n.Data), file))
 }
 
+// formatOfSample is the one that is on once a sample has been opened. Those before wire.BaseFormat are converted to that.
+func formatOfSample(stamp string) (format wire.Format) {
+	must(fmt.Sscanf(stamp, stampPrefix+"%d", &format))
+	return max(format, wire.BaseFormat)
+}
+
 // checkSample starts nodes on the stores that fill gives them.
 func checkSample(t *testing.T, stamp string, fill func(*lab.Node)) {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
@@ -212,8 +218,8 @@ func checkSample(t *testing.T, stamp string, fill func(*lab.Node)) {
 		if client.Code(err) != client.IDReused {
 			t.Errorf("an ID that was used gets %v at %s", err, n)
 		}
-		if _, err := os.Stat(filepath.Join(rootIn(n.Data), stampOf(wire.BaseFormat))); err != nil {
-			t.Errorf("%s has left format %d without being told to: %v", n, wire.BaseFormat, err)
+		if _, err := os.Stat(filepath.Join(rootIn(n.Data), stampOf(formatOfSample(stamp)))); err != nil {
+			t.Errorf("%s has left format %d without being told to: %v", n, formatOfSample(stamp), err)
 		}
 		if said := n.LogTail(1000); strings.Contains(said, "damaged") { // and was refilled by a site that could read its own
 			t.Errorf("%s could not read its disk:\n%s", n, said)
