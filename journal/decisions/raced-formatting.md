@@ -1,6 +1,6 @@
 # Every replica checks the edits that raced with formatting
 
-Status: stands.
+Status: its law and its registers stand. How it finds and compares races, and its cost, are [replaced](races-in-their-lines.md).
 
 **The problem** is [desk-14](../bugs/0.4/desk-14.md). The rewrite can do nothing about it: it may be a plain edit of a document that has no structure yet, and such an edit must cost nothing more.
 

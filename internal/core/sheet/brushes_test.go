@@ -45,7 +45,7 @@ func TestWhichEditsHaveMetAPaint(t *testing.T) {
 			if len(brushes) > 0 != c.haveMet {
 				t.Errorf("%s: whether they have met should be %v", name, c.haveMet)
 			}
-			for lines := range recent.LinesOf(brushes, base) {
+			for lines := range recent.LinesOf(brushes, writing, base) {
 				if words := lines.Text.Text(both, 0, 4*line); len(words) < line-20 || !strings.Contains(f.Text(both, 0, 4*line), words) {
 					t.Errorf("%s: the lines of the brush are %d other characters", name, len(words))
 				}

@@ -10,7 +10,8 @@ type brushSearch struct {
 	*RecentEdits
 	painting        Edits
 	before, after   versionSet
-	followsPainting bool
+	followsPainting bool // the leaves that are read are the painting's, and not the writing's
+	findsAll        bool
 
 	run      changeRun
 	reshaped []Brush // the runs that have changed the ends of the line that is being read
@@ -152,7 +153,7 @@ func (s *brushSearch) endRun(next []byte) {
 		return
 	}
 	b := run.brush()
-	if len(b.Cuts) > 0 || !b.HasOnlyCuts {
+	if b.isHarmless = len(b.Cuts) == 0 && b.HasOnlyCuts; !b.isHarmless || s.findsAll {
 		s.found = append(s.found, b)
 	}
 	if run.hasLineFeed || len(run.deleters) > 0 && bytes.HasPrefix(next, []byte("\n")) {

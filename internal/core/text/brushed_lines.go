@@ -17,9 +17,45 @@ type Lines struct {
 	Size int
 }
 
-// LinesOf yields the lines that have some brushes, which are in order. Lines that any edit since a base has joined or split come together.
-func (r *RecentEdits) LinesOf(brushes []Brush, base mesh.Vector) iter.Seq[Lines] {
+// LinesOf yields the lines that have some brushes of some writing. Lines that any edit since a base has joined or split come together.
+func (r *RecentEdits) LinesOf(brushes []Brush, writing Edits, base mesh.Vector) iter.Seq[Lines] {
 	return func(yield func(Lines) bool) {
+		for g := range r.byLines(brushes, base) {
+			lines := r.noLines(writing.From)
+			if r.addLines(&lines, g); !yield(lines) {
+				return
+			}
+		}
+	}
+}
+
+// LinesOfEdit joins all the lines that a recent edit has written in, with its brushes, so that its words can be followed
+// from one line to another. It reports false if the edit has written in more than so many places.
+func (r *RecentEdits) LinesOfEdit(painting, edit Edits, base mesh.Vector, mostPlaces int) (all Lines, found bool) {
+	places := r.search(painting, edit, true)
+	if len(places) > mostPlaces {
+		return all, false
+	}
+	all, last := r.noLines(edit.From), spot{leaf: -1}
+	for g := range r.byLines(places, base) {
+		if g.start == last {
+			g.start.segment++
+		}
+		r.addLines(&all, g)
+		last = g.end
+	}
+	all.Brushes = slices.DeleteFunc(all.Brushes, func(b Brush) bool { return b.isHarmless })
+	return all, true
+}
+
+// lineGroup is some brushes, and the segments with the line feeds before and after them.
+type lineGroup struct {
+	start, end spot
+	brushes    []Brush
+}
+
+func (r *RecentEdits) byLines(brushes []Brush, base mesh.Vector) iter.Seq[lineGroup] {
+	return func(yield func(lineGroup) bool) {
 		v := versionSetOf(base)
 		for len(brushes) > 0 {
 			start, end, count := r.lineEndBefore(brushes[0].first, 0, &v), brushes[0].first, 0
@@ -28,7 +64,7 @@ func (r *RecentEdits) LinesOf(brushes []Brush, base mesh.Vector) iter.Seq[Lines]
 					end = r.lineEndAfter(brushes[count].last, &v)
 				}
 			}
-			if !yield(r.linesBetween(start, end, slices.Clone(brushes[:count]), &v)) {
+			if !yield(lineGroup{start, end, brushes[:count]}) {
 				return
 			}
 			brushes = brushes[count:]
@@ -76,32 +112,36 @@ func (r *RecentEdits) lineEndAfter(limit spot, base *versionSet) (at spot) {
 	return at
 }
 
-// linesBetween includes both segments.
-func (r *RecentEdits) linesBetween(start, end spot, brushes []Brush, base *versionSet) Lines {
+// noLines is quick to read at one version, in which its brushes will have their offsets.
+func (r *RecentEdits) noLines(at mesh.Vector) Lines {
 	f := *r.frozen
-	f.blocks, f.measured, f.length, f.lines, f.coldHistory = nil, base.vector, 0, lineLog{}, nil
-	lines, unplaced := Lines{Text: &f, Brushes: brushes}, brushes
-	for rank := start.leaf; rank <= end.leaf; rank++ {
+	f.blocks, f.measured, f.length, f.lines, f.coldHistory = nil, at, 0, lineLog{}, nil
+	return Lines{Text: &f}
+}
+
+func (r *RecentEdits) addLines(lines *Lines, g lineGroup) {
+	f, v := lines.Text, versionSetOf(lines.Text.measured)
+	for rank := g.start.leaf; rank <= g.end.leaf; rank++ {
 		r.read++
-		l, first, count := r.leaves[rank], 0, len(r.leaves[rank].segments)
-		if rank == start.leaf {
-			first = start.segment
+		l, first, end := r.leaves[rank], 0, len(r.leaves[rank].segments)
+		if rank == g.start.leaf {
+			first = g.start.segment
 		}
-		if rank == end.leaf {
-			count = end.segment + 1
+		if rank == g.end.leaf {
+			end = g.end.segment + 1
 		}
-		l = l.part(first, count)
+		l = l.part(first, end)
 		at, length := spot{rank, first}, 0
 		for s, body := range l.all() {
-			for ; len(unplaced) > 0 && unplaced[0].first == at; unplaced = unplaced[1:] {
-				unplaced[0].At = f.length + length
+			for ; len(g.brushes) > 0 && g.brushes[0].first == at; g.brushes = g.brushes[1:] {
+				lines.Brushes = append(lines.Brushes, g.brushes[0])
+				lines.Brushes[len(lines.Brushes)-1].At = f.length + length
 			}
-			at.segment, length = at.segment+1, length+f.lengthAt(base, l.dots, s, body)
+			at.segment, length = at.segment+1, length+f.lengthAt(&v, l.dots, s, body)
 		}
 		f.blocks = append(f.blocks, frozenBlock{leaves: []*leaf{l}, length: length})
 		f.length, lines.Size = f.length+length, lines.Size+l.stored
 	}
-	return lines
 }
 
 // part gives the segments [first, end) as a leaf that may only be read, with their looks and pins.

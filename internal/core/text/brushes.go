@@ -85,11 +85,12 @@ type Brush struct {
 	IsTypedOver bool
 	// HasOnlyCuts means that nothing else is in doubt: any new words have the paints, and no painted line has changed its ends.
 	HasOnlyCuts bool
-	// At is where it begins in the base of its Lines, which set it.
+	// At is where it begins in its Lines, before the writing. Only those set it.
 	At int
 
 	first, last spot
 	cutters     latest
+	isHarmless  bool
 }
 
 // spot names a segment by its leaf's rank and its own.
@@ -108,7 +109,12 @@ func (b *Brush) IsCutIn(version mesh.Vector) bool {
 // Brushes gives them in order. The later of the two sides must be one of the recent edits.
 // It leaves out a replacement whose new words have every paint of the old, as those strictly inside a paint do.
 func (r *RecentEdits) Brushes(painting, writing Edits) []Brush {
-	s := brushSearch{RecentEdits: r, painting: painting, before: versionSetOf(writing.From), after: versionSetOf(writing.To)}
+	return r.search(painting, writing, false)
+}
+
+// search may also give the runs that have cost nothing.
+func (r *RecentEdits) search(painting, writing Edits, findsAll bool) []Brush {
+	s := brushSearch{RecentEdits: r, findsAll: findsAll, painting: painting, before: versionSetOf(writing.From), after: versionSetOf(writing.To)}
 	ranks := r.written[lastDot(writing)]
 	if s.followsPainting = painting.To.Includes(writing.To); s.followsPainting {
 		ranks = s.withStarts(r.painted[lastDot(painting)])

@@ -52,7 +52,7 @@ func lostPaint(f *Frozen, painting, writing Edits) bool {
 // describeBrushes gives each brush's line, as that read before and after the writing.
 func describeBrushes(f *Frozen, since mesh.Vector, painting, writing Edits) (described []string) {
 	recent := f.EditsSince(since, writing.From.Meet(painting.From), boldAndMarks)
-	for lines := range recent.LinesOf(recent.Brushes(painting, writing), writing.From) {
+	for lines := range recent.LinesOf(recent.Brushes(painting, writing), writing, writing.From.Meet(painting.From)) {
 		words := []rune(lines.Text.Text(writing.From, 0, 1<<20))
 		for _, b := range lines.Brushes {
 			before, behind := string(words[:b.At]), string(words[b.At:])

@@ -35,6 +35,8 @@ const (
 	mostCompared = 4 << 20
 	// charsPerLines is what comparing costs for any lines, however short.
 	charsPerLines = 1000
+	// mostFollowed bounds the places of one edit among which its words are followed. With more, any that leave their line are listed.
+	mostFollowed = 256
 	// mostCutsListed bounds the earlier deletions that one formatting lists without looking whether their words were pasted.
 	mostCutsListed = 100
 )
@@ -143,7 +145,13 @@ func (c *Check) checkPair(r document.Race, p pair, brushes []text.Brush) {
 	}
 	lost, both := map[string]string{}, sheet.At(c.text, r.After())
 	c.Measure(func() {
-		for lines := range c.recent.LinesOf(brushes, p.base) {
+		if p.rewriting.To == r.After() {
+			if lines, found := c.recent.LinesOfEdit(p.formatting, p.rewriting, p.base, mostFollowed); found {
+				c.checkLines(lost, p, lines, both)
+				return
+			}
+		}
+		for lines := range c.recent.LinesOf(brushes, p.rewriting, p.base) {
 			c.checkLines(lost, p, lines, both)
 		}
 	})
