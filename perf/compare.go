@@ -13,7 +13,7 @@ import (
 // compare plays Peak and Hot on the two builds in turn, each time on an empty cluster, and prints how they differ.
 func compare() error {
 	jobs := chosen([]job{
-		{name: "peak", args: "peak --warm-up 20s --duration " + duration.String(), figures: steadyFigures},
+		{name: "peak", args: "peak --plain --warm-up 20s --duration " + duration.String(), figures: steadyFigures},
 		{name: "hot", args: "hot --rate 8000 --warm-up 5s --duration " + duration.String(), figures: steadyFigures},
 	})
 	for run := range *runs {

@@ -28,7 +28,7 @@ const (
 // Clusters on one machine slow each other even on separate cores, so at most two run at once.
 var (
 	// Peak warms up until the node has begun to index its history.
-	peak  = job{name: "peak", args: "peak --warm-up 15s --duration 15s", figures: steadyFigures}
+	peak  = job{name: "peak", args: "peak --plain --warm-up 15s --duration 15s", figures: steadyFigures}
 	light = []job{
 		{name: "kill", args: "site-failure --duration 12s --fault kill", figures: failureFigures},
 		{name: "pause", args: "site-failure --duration 12s --fault pause", figures: failureFigures},

@@ -46,6 +46,7 @@ The last line starts with RESULT. See docs/bench.md.`,
 		RunE: func(cmd *cobra.Command, _ []string) error { return o.run(cmd, scenarios[0]) },
 	}
 	o.addFlags(cmd)
+	cmd.Flags().AddFlagSet(scenarios[0].Flags)
 	for _, s := range scenarios {
 		sub := &cobra.Command{Use: s.Name, Short: s.Summary, Args: cobra.NoArgs,
 			RunE: func(cmd *cobra.Command, _ []string) error { return o.run(cmd, s) }}
@@ -69,9 +70,9 @@ func (o *benchOptions) addFlags(cmd *cobra.Command) {
 	// --gzip cuts a whole watch at Peak from 257 to 81 kB/s. Off because the published figures were taken without it; turn it on to measure what
 	// compression costs a node. See journal/decisions/range-watches.md.
 	flags.BoolVar(&o.Gzip, "gzip", false, "the watchers that are not timed ask for compressed streams")
-	// --formatted makes every edit need a plan, as in a real contract. Off because the published figures were taken on plain text; turn it on
-	// after a change to planning or to looks. See journal/decisions/plans-in-jobs.md.
-	flags.BoolVar(&o.Formatted, "formatted", false, "give new documents some bold words in every few clauses")
+	// --formatted plays any scenario on the contract that Peak has by default. Off because the other scenarios' published figures were taken on plain
+	// text; turn it on to meet faults or overload with clauses and reviewers. See journal/decisions/real-contract-load.md.
+	flags.BoolVar(&o.Formatted, "formatted", false, "play on Peak's Word contract, with its mix and its reviewers")
 	flags.DurationVar(&o.Batch, "batch", 0, "gather edits for this long, and send them in one request (default: each alone)")
 	flags.IntVar(&o.Connections, "connections", 0, "the most for edits to each site (default: as many as there are descriptors for)")
 	flags.StringVar(&o.Doc, "doc", "bench", "the document to make, or to go on with")

@@ -3,6 +3,7 @@
 // The engine is open loop. For each site a driver (pace.go) draws arrival times and makes up edits (mix.go)
 // on versions that a watcher has shown (mirror.go). Senders (sender.go) carry them, retrying until each is
 // answered (answer.go), and all that happens to an edit goes into its record (record.go).
+// The real contract adds edits of other kinds (contract.go), and reviewers (reviewers.go).
 // A scenario (scenario_*.go) only sets the pace, causes faults and marks windows of time.
 // At the end the records are checked (check.go) and the windows measured (measure.go).
 package bench
@@ -52,7 +53,7 @@ type Options struct {
 	Rate          float64
 	Watchers      int
 	RangeWatchers int           // of 5,000 characters each, all at the first site
-	Formatted     bool          // a new document gets bold words, so that every edit needs a plan
+	Formatted     bool          // the first document is the real contract, with its mix and its reviewers
 	Gzip          bool          // the watchers that only drain ask for compression
 	Batch         time.Duration // for which edits gather into one request; 0 sends each alone
 	Connections   int           // at most, for edits to each site
@@ -79,10 +80,12 @@ type run struct {
 	writers      map[string]*writer
 	hired        []*writer     // the same, by index
 	oldestBase   time.Duration // of an agent's edit, if not the usual one
+	reformat     time.Duration // how often someone formats the whole of the first document, if ever
 	ids          idForm
 	even         bool // every document gets the same share of the edits
 	zipf         zipf
 	workday      *workday // nil unless the scenario is Day
+	reviewers    reviewers
 	pace         atomic.Pointer[pace]
 	doing        atomic.Pointer[string]
 
@@ -137,7 +140,7 @@ func cause(ctx context.Context, err error) error {
 // begin starts or finds the cluster.
 func begin(ctx context.Context, options Options) (*run, error) {
 	r := &run{Options: options, id: strings.ToLower(rand.Text()[:5]), start: time.Now(), writers: map[string]*writer{}}
-	r.ids = countedIDs{r.writers}
+	r.ids, r.reviewers.run = countedIDs{r.writers}, r
 	runs.Add(1)
 	r.Doc, r.Parts = cmp.Or(r.Doc, "bench"), max(r.Parts, 1)
 	r.loading, r.stopLoad = context.WithCancel(ctx)

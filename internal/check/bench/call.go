@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"sync"
@@ -9,7 +10,7 @@ import (
 	"github.com/segmentio/encoding/json"
 )
 
-// A step is a kind of request other than an edit.
+// A step is a kind of request that is timed apart from rewrites and keystrokes.
 type step string
 
 const (
@@ -20,9 +21,19 @@ const (
 	opening       step = "open"
 	naming        step = "name"
 	comparing     step = "redline"
+
+	suggesting       step = "suggest"
+	judging          step = "decide"
+	commenting       step = "comment"
+	readingStructure step = "structure"
+	readingSection   step = "clause"
+	readingToCheck   step = "to_check"
+	reformatting     step = "reformat"
 )
 
-var steps = []step{searching, readingClause, reserving, deciding, opening, naming, comparing}
+var steps = []step{searching, readingClause, reserving, deciding, opening, naming, comparing,
+	kinds[adding].step, kinds[joining].step, kinds[citing].step, kinds[formatting].step, kinds[moving].step,
+	suggesting, judging, commenting, readingStructure, readingSection, readingToCheck, reformatting}
 
 // timings holds how long one site's clients waited for their steps.
 type timings struct {
@@ -30,24 +41,28 @@ type timings struct {
 	byStep map[step][]timing
 }
 
-type timing struct{ due, wait time.Duration }
+type timing struct {
+	due, wait time.Duration
+	refusals  int
+}
 
-func (t *timings) add(s step, due, wait time.Duration) {
+func (t *timings) add(s step, one timing) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.byStep == nil {
 		t.byStep = map[step][]timing{}
 	}
-	t.byStep[s] = append(t.byStep[s], timing{due, wait})
+	t.byStep[s] = append(t.byStep[s], one)
 }
 
 // within describes the steps that were due in a window. Only a reservation has a floor, since it waits for a second site.
-func (t *timings) within(w window, floor time.Duration) map[step]Spread {
+func (t *timings) within(w window, floor time.Duration) map[step]StepFigures {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	spreads := map[step]Spread{}
+	figures := map[step]StepFigures{}
 	for s, all := range t.byStep {
 		var waits []time.Duration
+		refusals := 0
 		for _, one := range all {
 			if one.due < w.from || one.due >= w.to {
 				continue
@@ -55,49 +70,73 @@ func (t *timings) within(w window, floor time.Duration) map[step]Spread {
 			if s == reserving && one.wait != never {
 				one.wait -= floor
 			}
-			waits = append(waits, one.wait)
+			waits, refusals = append(waits, one.wait), refusals+one.refusals
 		}
 		if len(waits) > 0 {
-			spreads[s] = spread(waits)
+			figures[s] = StepFigures{spread(waits), len(waits), refusals}
 		}
 	}
-	return spreads
+	return figures
 }
 
-// timedCall is call, with its wait counted from when it was due.
-func (r *run) timedCall(s step, due time.Duration, doc *document, home *site, line string, body []byte, into any) bool {
-	wait := never
-	answered := r.call(doc, home, line, body, into)
-	if answered {
+// A question is a request other than an edit of the mix.
+type question struct {
+	step       step
+	line       string
+	body       []byte
+	status     int    // of its answer, if not 200
+	mayDecline string // the code of a refusal that is an answer too, if any
+}
+
+// A reply says how a question ended.
+type reply struct {
+	answered, declined bool
+	refusals           int // the attempts that got 503, or no answer
+}
+
+// timedAsk is ask, with its wait counted from when it was due.
+func (r *run) timedAsk(due time.Duration, doc *document, home *site, q question, into any) reply {
+	got, wait := r.ask(doc, home, q, into), never
+	if got.answered {
 		wait = r.now() - due
 	}
-	home.timings.add(s, due, wait)
-	return answered
+	home.timings.add(q.step, timing{due, wait, got.refusals})
+	return got
 }
 
-// call sends a request by the route of a document's edits, with their retries, and decodes a 200's answer.
-// It records any other outcome as a failure, and then returns false.
+func (r *run) timedCall(s step, due time.Duration, doc *document, home *site, line string, body []byte, into any) bool {
+	return r.timedAsk(due, doc, home, question{step: s, line: line, body: body}, into).answered
+}
+
 func (r *run) call(doc *document, home *site, line string, body []byte, into any) bool {
+	return r.ask(doc, home, question{line: line, body: body}, into).answered
+}
+
+// ask sends a request by the route of a document's edits, with their retries, and decodes the answer.
+// It records any outcome that the question does not allow as a failure.
+func (r *run) ask(doc *document, home *site, q question, into any) reply {
 	began := r.now()
 	for attempt := 0; ; attempt++ {
 		if attempt > 0 && attempt%3 == 0 {
 			time.Sleep(retryPause(attempt))
 		}
-		status, refusal, err := doc.sender(doc.route(home, attempt, r.now())).call(line, body, into)
+		status, refusal, err := doc.sender(doc.route(home, attempt, r.now())).call(q.line, q.body, into)
 		why := refusal.Code
 		switch {
 		case err != nil:
 			why = err.Error()
-		case status == http.StatusOK:
-			return true
+		case status == cmp.Or(q.status, http.StatusOK):
+			return reply{answered: true, refusals: attempt}
+		case why != "" && why == q.mayDecline:
+			return reply{answered: true, declined: true, refusals: attempt}
 		case status != http.StatusServiceUnavailable:
-			r.fail(fmt.Sprint("answered ", status, " ", refusal.Code), "at %v, to %s %s: %s", r.now(), line, body, refusal.Detail)
-			return false
+			r.fail(fmt.Sprint("answered ", status, " ", refusal.Code), "at %v, to %s %s: %s", r.now(), q.line, q.body, refusal.Detail)
+			return reply{refusals: attempt}
 		}
 		r.retries.count(why)
 		if r.now()-began > giveUp {
-			r.fail("never answered", "%s, last with %s", line, why)
-			return false
+			r.fail("never answered", "%s, last with %s", q.line, why)
+			return reply{refusals: attempt + 1}
 		}
 	}
 }
@@ -113,7 +152,7 @@ func (l *sender) call(line string, body []byte, into any) (status int, why refus
 	switch {
 	case err != nil:
 		l.failed.Store(int64(l.run.now()))
-	case status == http.StatusOK:
+	case status < http.StatusMultipleChoices:
 		err = json.Unmarshal(answer, into)
 	default:
 		err = json.Unmarshal(answer, &why)

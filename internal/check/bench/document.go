@@ -6,10 +6,8 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
-	"unicode/utf8"
 
 	"golang.org/x/sync/errgroup"
 
@@ -36,6 +34,7 @@ type cast struct {
 type document struct {
 	index           int
 	name, post      string
+	formatted       bool // it is the real contract
 	agents, editors [3][]*writer
 	mirrors         [3]*mirror                // nil where it is not followed
 	unwatched       *mirror                   // in their place: it follows nothing, and has one view
@@ -75,7 +74,11 @@ func (d *document) sender(s *site) *sender {
 
 // open writes the documents that are not there yet, starts the watchers, and waits until all can be edited.
 func (r *run) open(ctx context.Context, c cast) error {
-	r.zipf = newZipf(max(c.active, slices.Max(c.sizes)/prose.ClauseLength))
+	clauseLength := prose.ClauseLength
+	if r.Formatted {
+		clauseLength = shortestClause
+	}
+	r.zipf = newZipf(max(c.active, slices.Max(c.sizes)/clauseLength))
 	r.even = c.even
 	followers := 0
 	for i := range c.active {
@@ -120,6 +123,7 @@ func (r *run) newDocument(i int, c cast) *document {
 	if !r.plays(i) {
 		return doc
 	}
+	doc.formatted = i == 0 && r.Formatted
 	share := r.zipf.share(i, c.active)
 	if c.sameWriters {
 		share = 1
@@ -181,6 +185,9 @@ func (r *run) seed(ctx context.Context, s *site, i, size int) error {
 	if err != nil {
 		return err
 	}
+	if i == 0 && r.Formatted {
+		return importContract(ctx, c, r.Doc, size)
+	}
 	version, err := c.Create(ctx, r.docName(i))
 	if err != nil {
 		return err
@@ -189,26 +196,8 @@ func (r *run) seed(ctx context.Context, s *site, i, size int) error {
 	if err != nil || doc.Length > 0 {
 		return err
 	}
-	draft := firstDraft(i, size)
-	ack, err := c.Edit(ctx, r.docName(i), client.Edit{ID: r.prefix + "first-draft:1", Base: doc.Version, Patches: []client.Patch{{Insert: draft}}})
-	if err != nil || !r.Formatted {
-		return err
-	}
-	return r.embolden(s, i, ack.Version, utf8.RuneCountInString(draft))
-}
-
-// embolden formats a few words in every so many characters, as defined terms are.
-func (r *run) embolden(s *site, i int, base string, length int) error {
-	const boldChars, mostPlaces = 20, 1000
-	var operations []string
-	for at := 0; at+boldChars <= length; at += max(prose.ClauseLength, length/mostPlaces+1) {
-		operations = append(operations, fmt.Sprintf(`{"op":"format","from":%d,"to":%d,"set":{"bold":true}}`, at, at+boldChars))
-	}
-	request := fmt.Appendf(nil, `{"id":"%sfirst-draft:2","base":%q,"operations":[%s]}`, r.prefix, base, strings.Join(operations, ","))
-	if !r.call(&document{index: i}, s, "POST /v1/docs/"+r.docName(i)+"/structure", request, new(client.Ack)) {
-		return fmt.Errorf("formatting failed: %q", r.failures.lines())
-	}
-	return nil
+	_, err = c.Edit(ctx, r.docName(i), client.Edit{ID: r.prefix + "first-draft:1", Base: doc.Version, Patches: []client.Patch{{Insert: firstDraft(i, size)}}})
+	return err
 }
 
 func firstDraft(doc, size int) string { return prose.New(uint64(doc + 1)).Contract(size) }

@@ -66,7 +66,8 @@ func (r *run) measure(w window) Window {
 func (r *run) measureSite(w window, s *site) SiteFigures {
 	floor := r.floor(s, w.away)
 	f := SiteFigures{Site: s.name, FloorMS: millis(floor)}
-	var waits, decisions, sightings, lateness, answers []time.Duration
+	var waits, sightings, lateness, answers []time.Duration
+	apart, refusals := map[step][]time.Duration{}, map[step]int{}
 	for rec := range s.records.between(w.from, w.to) {
 		if w.keep != nil && !w.keep(rec) {
 			continue
@@ -76,24 +77,27 @@ func (r *run) measureSite(w window, s *site) SiteFigures {
 			lateness = append(lateness, late)
 		}
 		wait, _ := rec.answered.get()
-		switch answered := rec.ended() == acknowledged; { // A refused or shed edit is not a fast one.
-		case rec.guarded && answered:
-			decisions = append(decisions, wait-floor)
-		case rec.guarded:
-			decisions = append(decisions, never)
-		case answered:
-			waits, answers = append(waits, wait-floor), append(answers, rec.due+wait)
-			sightings = r.appendSightings(sightings, rec, s, w.away)
-		default:
-			waits = append(waits, never)
+		above, answered, refused := never, rec.ended() == acknowledged, int(rec.attempts.Load()) // A refused or shed edit is not a fast one.
+		if answered {
+			above, refused = wait-floor, refused-1
+		}
+		if rec.guarded { // Its further attempts may only ask for the decision.
+			apart[deciding] = append(apart[deciding], above)
+			continue
+		}
+		if waits = append(waits, above); answered {
+			answers, sightings = append(answers, rec.due+wait), r.appendSightings(sightings, rec, s, w.away)
+		}
+		if name := kinds[rec.kind].step; rec.kind != wording {
+			apart[name], refusals[name] = append(apart[name], above), refusals[name]+refused
 		}
 	}
-	f.Rate, f.Steps = w.rate(s), map[step]Spread{}
+	f.Rate, f.Steps = w.rate(s), map[step]StepFigures{}
 	if w.keep == nil {
 		f.Steps = s.timings.within(w, floor)
 	}
-	if len(decisions) > 0 {
-		f.Steps[deciding] = spread(decisions)
+	for name, waits := range apart {
+		f.Steps[name] = StepFigures{spread(waits), len(waits), refusals[name]}
 	}
 	f.Ack, f.Visible, f.Late, f.LongestGapMS = spread(waits), spread(sightings), spread(lateness), millis(longestGap(answers))
 	return f

@@ -24,6 +24,7 @@ type view struct {
 	at      time.Duration
 	length  int
 	clauses []span
+	roster  *roster // nil in a plain contract
 }
 
 // A mirror is the watcher that reads what it is sent. It follows one document at one site,
@@ -39,6 +40,7 @@ type mirror struct {
 
 	mu      sync.Mutex
 	text    *rope
+	roster  *roster // nil in a plain contract
 	version string
 	cameAt  time.Duration // of that version. A status may repeat it after an outage, when it is no new base
 	stale   bool
@@ -60,7 +62,9 @@ func (m *mirror) take(event client.Event, now time.Duration) {
 	defer m.mu.Unlock()
 	switch {
 	case event.Kind == client.Reset:
-		m.text = newRope(event.Text)
+		if m.text = newRope(event.Text); m.doc != nil && m.doc.formatted {
+			m.roster = newRoster(m.text)
+		}
 		m.skips = append(m.skips, now)
 	case m.text == nil:
 		m.run.fail("watching", "%s at %s began with a %s", m.doc.name, m.site.name, event.Kind)
@@ -92,6 +96,7 @@ func (m *mirror) note(edit client.Applied, now time.Duration) {
 	case edit.ID == "":
 		m.skips = append(m.skips, now)
 	case !ours:
+		m.run.reviewers.saw(m.site, edit)
 	case rec == nil || int(rec.doc) != m.doc.index:
 		m.run.fail("invented edit", "%s shows %q in %s", m.site.name, edit.ID, m.doc.name)
 	case rec.guarded && edit.Act == "" && len(edit.Patches) == 0: // a second copy of the suggestion
@@ -107,7 +112,12 @@ func (m *mirror) publish(now time.Duration, force bool) {
 	} else if last.version == m.version || now-last.at < newestEvery && !force {
 		return
 	}
-	v := &view{m.version, now, m.text.length, m.text.clauses(len(last.clauses))}
+	v := &view{version: m.version, at: now, length: m.text.length, roster: m.roster}
+	if m.roster != nil {
+		v.clauses = m.roster.clauses(m.text)
+	} else {
+		v.clauses = m.text.numberedLines(len(last.clauses))
+	}
 	if len(v.clauses) == 0 {
 		return // This site does not have the first draft yet.
 	}
@@ -142,12 +152,23 @@ func (m *mirror) sighting(rec *record) time.Duration {
 	if after, seen := rec.seen[m.site.index].get(); seen {
 		return after
 	}
+	return m.nextSkip(rec.due)
+}
+
+// nextSkip returns how long after a moment the site next sent a reset or a catch-up.
+func (m *mirror) nextSkip(moment time.Duration) time.Duration {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if i, _ := slices.BinarySearch(m.skips, rec.due); i < len(m.skips) {
-		return m.skips[i] - rec.due
+	if i, _ := slices.BinarySearch(m.skips, moment); i < len(m.skips) {
+		return m.skips[i] - moment
 	}
 	return never
+}
+
+func (m *mirror) lastVersion() string {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.version
 }
 
 // lively is how a client knows that its site is well: the watch speaks, and not of being stale.

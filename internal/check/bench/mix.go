@@ -29,6 +29,8 @@ type draft struct {
 	at, remove, insert int
 	key                byte
 	tokens             int
+	kind               kind
+	change             string // unless the kind is wording: the JSON that takes the place of the patch
 }
 
 // An author makes up one site's edits. It keeps no text: a view says where the clauses are.
@@ -64,12 +66,10 @@ func (a author) rewrite(doc *document, home *site, m *mirror, now time.Duration)
 func (a author) sizes(newest *view, clause int) (remove, insert int) {
 	x, y := leastRewrite+a.IntN(topRewrite-leastRewrite+1), leastRewrite+a.IntN(topRewrite-leastRewrite+1)
 	small, large := min(x, y), max(x, y)
-	if newest.clauses[clause].length() < prose.ClauseLength {
+	if newest.hasShrunk(clause) {
 		return small, large
 	}
-	n := len(newest.clauses)
-	growth := float64(newest.clauses[n-1].to)/float64(n*prose.ClauseLength) - 1
-	pressure := min(max(0, (growth-0.05)/0.10), 1)
+	pressure := min(max(0, (newest.growth()-0.05)/0.10), 1)
 	return large + int(pressure*float64(topRewrite-large)), small - int(pressure*float64(small-leastRewrite))
 }
 
@@ -121,6 +121,9 @@ func (a author) encode(d draft, ids idForm, number int) (body, id []byte) {
 	id = body[start:]
 	body = append(append(body, `","base":"`...), d.base.version...)
 	body = strconv.AppendInt(append(body, `","tokens":`...), int64(d.tokens), 10)
+	if d.kind != wording {
+		return append(append(append(body, ','), d.change...), '}'), id
+	}
 	body = strconv.AppendInt(append(body, `,"patches":[{"at":`...), int64(d.at), 10)
 	body = strconv.AppendInt(append(body, `,"delete":`...), int64(d.remove), 10)
 	body = append(body, `,"insert":"`...)

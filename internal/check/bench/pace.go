@@ -77,7 +77,9 @@ func (r *run) issueTo(doc *document, a author, home *site, due time.Duration, ag
 	m := doc.source(to, due)
 	var d draft
 	if agent {
-		d = a.rewrite(doc, home, m, due)
+		if d = a.rewrite(doc, home, m, due); doc.formatted {
+			d = a.redraft(d, a.kind())
+		}
 	} else {
 		d = a.keystroke(doc, home, m)
 	}
@@ -91,8 +93,11 @@ func (r *run) issueTo(doc *document, a author, home *site, due time.Duration, ag
 
 // newEdit records an edit, which must then be sent.
 func (r *run) newEdit(doc *document, a author, home *site, due time.Duration, d draft) *edit {
-	index, rec := home.records.add(due, doc.index, d.tokens, d.insert > 0)
+	index, rec := home.records.addInMode(due, doc.index, d.tokens, d.insert > 0, false, d.kind)
 	e := &edit{record: rec, doc: doc, home: home, line: doc.post, baseAge: due - d.base.at}
+	if d.kind == formatting {
+		e.line = "POST /v1/docs/" + doc.name + "/structure"
+	}
 	e.body, e.id = a.encode(d, r.ids, d.writer.number(index))
 	home.inFlight.Add(1)
 	return e

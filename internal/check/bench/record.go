@@ -27,6 +27,7 @@ type record struct {
 	due     time.Duration // the intended send, on the run's clock
 	doc     int32
 	tokens  int16
+	kind    kind
 	inserts bool    // else it may change nothing, and a watcher need not hear of it
 	guarded bool    // sent with if_unchanged, so that its answer waits for a decision
 	light   bool    // its writer is a lightWriter
@@ -68,16 +69,16 @@ type records struct {
 }
 
 func (rs *records) add(due time.Duration, doc int, tokens int, inserts bool) (int32, *record) {
-	return rs.addInMode(due, doc, tokens, inserts, false)
+	return rs.addInMode(due, doc, tokens, inserts, false, wording)
 }
 
-func (rs *records) addInMode(due time.Duration, doc int, tokens int, inserts, guarded bool) (int32, *record) {
+func (rs *records) addInMode(due time.Duration, doc int, tokens int, inserts, guarded bool, k kind) (int32, *record) {
 	i := rs.len()
 	if i%pageSize == 0 {
 		rs.pages[i/pageSize] = new([pageSize]record)
 	}
 	r := rs.at(i)
-	r.due, r.doc, r.tokens, r.inserts, r.guarded = due, int32(doc), int16(tokens), inserts, guarded
+	r.due, r.doc, r.tokens, r.inserts, r.guarded, r.kind = due, int32(doc), int16(tokens), inserts, guarded, k
 	rs.count.Add(1)
 	return int32(i), r
 }

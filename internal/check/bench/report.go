@@ -46,7 +46,14 @@ type SiteFigures struct {
 	Late         Spread `json:"late_ms"`           // how late we sent: our share of the two above
 	LongestGapMS Number `json:"longest_gap_ms"`    // between acknowledgements
 
-	Steps map[step]Spread `json:"steps_ms,omitempty"` // all but edits that merge; a reservation and if_unchanged are above the floor
+	Steps map[step]StepFigures `json:"steps_ms,omitempty"` // all but rewrites and keystrokes; a reservation and an edit are above the floor
+}
+
+// StepFigures describes the requests of one step.
+type StepFigures struct {
+	Spread
+	Requests int `json:"requests"`
+	Refusals int `json:"refusals"` // the attempts that were refused, or got no answer
 }
 
 // Spread is in milliseconds.
@@ -105,6 +112,18 @@ func (w Window) worst(value func(SiteFigures) Number) Number {
 	return worst
 }
 
+// total adds up the sites' counts.
+func (w Window) total(count func(SiteFigures) int) (total Number) {
+	for _, s := range w.Sites {
+		total += Number(count(s))
+	}
+	return total
+}
+
+func (w Window) refusals(kind step) Number {
+	return w.total(func(s SiteFigures) int { return s.Steps[kind].Refusals })
+}
+
 func (w Window) ackP99() Number { return w.worst(func(s SiteFigures) Number { return s.Ack.P99 }) }
 
 func (w Window) rate() (rate Number) {
@@ -129,6 +148,9 @@ func (w Window) headline() []Figure {
 		{"ack_p50_ms", w.worst(func(s SiteFigures) Number { return s.Ack.P50 })},
 		{"ack_p99_ms", w.ackP99()},
 		{"ack_p999_ms", w.worst(func(s SiteFigures) Number { return s.Ack.P999 })},
+		{"ack_max_ms", w.worst(func(s SiteFigures) Number { return s.Ack.Max })},
+		{"retried", w.total(func(s SiteFigures) int { return s.Retried })},
+		{"shed", w.total(func(s SiteFigures) int { return s.Shed })},
 		{"visible_p99_ms", w.worst(func(s SiteFigures) Number { return s.Visible.P99 })},
 		{"longest_gap_ms", w.worst(func(s SiteFigures) Number { return s.LongestGapMS })},
 		{"late_p99_ms", w.worst(func(s SiteFigures) Number { return s.Late.P99 })},
@@ -136,7 +158,8 @@ func (w Window) headline() []Figure {
 		{"load_cores", load},
 	}
 	for _, kind := range w.steps() {
-		figures = append(figures, Figure{string(kind) + "_p99_ms", w.worst(func(s SiteFigures) Number { return s.Steps[kind].P99 })})
+		figures = append(figures, Figure{string(kind) + "_p99_ms", w.worst(func(s SiteFigures) Number { return s.Steps[kind].P99 })},
+			Figure{string(kind) + "_refusals", w.refusals(kind)})
 	}
 	var guarded, outdated int
 	for _, s := range w.Sites {
@@ -148,7 +171,7 @@ func (w Window) headline() []Figure {
 	return figures
 }
 
-// steps lists the kinds of request, other than edits that merge, that were timed in the window.
+// steps lists the kinds of request, other than rewrites and keystrokes, that were timed in the window.
 func (w Window) steps() (timed []step) {
 	for _, kind := range steps {
 		if slices.ContainsFunc(w.Sites, func(s SiteFigures) bool { _, has := s.Steps[kind]; return has }) {
@@ -205,7 +228,7 @@ func (w Window) print(out io.Writer) {
 				fmt.Fprintf(out, "  %s %v, %v", s.Site, waits.P50, waits.P99)
 			}
 		}
-		fmt.Fprintln(out)
+		fmt.Fprintf(out, "  (%v requests, %v refusals)\n", w.total(func(s SiteFigures) int { return s.Steps[kind].Requests }), w.refusals(kind))
 	}
 	for i, n := range w.Nodes {
 		fmt.Fprintf(out, "  %s: %v cores, %.0f MB", n.Node, n.Cores, n.ResidentMB)

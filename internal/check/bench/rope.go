@@ -23,8 +23,9 @@ type rope struct {
 
 type piece struct {
 	text           []byte
-	length         int  // in characters
-	numbered, ends bool // it starts with a digit; it ends with a newline
+	length         int   // in characters
+	numbered, ends bool  // it starts with a digit; it ends with a newline
+	slot           int32 // in a roster, from 1, if a clause began here
 }
 
 func newRope(text string) *rope {
@@ -86,28 +87,29 @@ func (r *rope) splice(i, offset, remove int, insert string) {
 		return
 	}
 	change := utf8.RuneCountInString(insert) - remove
-	*p = newPiece(text, p.length+change)
+	*p = newPiece(text, p.length+change, p.slot)
 	r.length += change
 	for j := i + 1; j < len(r.sums); j += j & -j {
 		r.sums[j] += change
 	}
 }
 
-func newPiece(text []byte, length int) piece {
-	return piece{text, length, length > 0 && '0' <= text[0] && text[0] <= '9', length > 0 && text[len(text)-1] == '\n'}
+func newPiece(text []byte, length int, slot int32) piece {
+	return piece{text, length, length > 0 && '0' <= text[0] && text[0] <= '9', length > 0 && text[len(text)-1] == '\n', slot}
 }
 
 // split puts text in the place of piece i, drops empty pieces, and sums the lengths again.
 func (r *rope) split(i int, text []byte) {
 	var parts []piece
+	slot := r.pieces[i].slot
 	for line := range bytes.Lines(text) {
 		for len(line) > 0 {
 			n := len(line)
 			if n > maxPiece {
 				n = byteOffset(line, maxPiece/utf8.UTFMax)
 			}
-			parts = append(parts, newPiece(bytes.Clone(line[:n]), utf8.RuneCount(line[:n])))
-			line = line[n:]
+			parts = append(parts, newPiece(bytes.Clone(line[:n]), utf8.RuneCount(line[:n]), slot))
+			line, slot = line[n:], 0
 		}
 	}
 	r.pieces = slices.DeleteFunc(slices.Replace(r.pieces, i, i+1, parts...), func(p piece) bool { return p.length == 0 })
@@ -137,29 +139,22 @@ func byteOffset(text []byte, n int) int {
 	return i
 }
 
-// A span is the characters of one clause, without its newline.
-type span struct{ from, to int32 }
-
-func (s span) length() int { return int(s.to - s.from) }
-
-// clauses finds the lines that start with a number.
-func (r *rope) clauses(expected int) []span {
-	found := make([]span, 0, expected)
-	start, at, numbered := 0, 0, false
+// lines visits each line that a newline ends, with its first piece.
+func (r *rope) lines(yield func(first *piece, line span) bool) {
+	var first *piece
+	start, at := 0, 0
 	for i := range r.pieces {
 		p := &r.pieces[i]
 		if at == start {
-			numbered = p.numbered
+			first = p
 		}
-		at += p.length
-		if p.ends {
-			if numbered {
-				found = append(found, span{int32(start), int32(at - 1)})
+		if at += p.length; p.ends {
+			if !yield(first, span{int32(start), int32(at - 1)}) {
+				return
 			}
 			start = at
 		}
 	}
-	return found
 }
 
 func (r *rope) String() string {

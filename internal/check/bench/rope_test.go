@@ -27,8 +27,8 @@ func TestARopeAgreesWithAPlainString(t *testing.T) {
 				patches, at = append(patches, p), p.At+p.Delete
 			}
 			text, _ = client.Apply(text, patches)
-			if !rope.apply(patches) || rope.String() != text || !slices.Equal(rope.clauses(0), plainClauses(text)) {
-				t.Fatalf("got %q with clauses %v, want %q with %v", rope, rope.clauses(0), text, plainClauses(text))
+			if !rope.apply(patches) || rope.String() != text || !slices.Equal(rope.numberedLines(0), plainClauses(text)) {
+				t.Fatalf("got %q with clauses %v, want %q with %v", rope, rope.numberedLines(0), text, plainClauses(text))
 			}
 		}
 		if rope.apply([]client.Patch{{At: utf8.RuneCountInString(text), Delete: 1}}) {

@@ -2,13 +2,30 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"time"
 )
 
 func peak() *Scenario {
-	s := newScenario("peak", "400 agents and 150 editors make 2,000 edits/s in one 3 MB contract")
+	s := newScenario("peak", "400 agents and 150 editors make 2,000 edits/s in a 3 MB Word contract, while reviewers work on it")
+	plain := s.Flags.Bool("plain", false, "plain text, with only rewrites and keystrokes and no reviewers, which every release can play")
+	reformat := s.Flags.Duration("reformat", 0, "so often, someone formats or numbers the whole text on a base a minute old (try 1m)")
 	s.play = func(ctx context.Context, r *run) error {
-		return r.playSteady(ctx, "Peak", r.peakCast(), r.steady(peakRate))
+		if *plain && r.Formatted || *reformat < 0 {
+			return errors.New("--plain cannot go with --formatted, and --reformat cannot be negative")
+		}
+		r.Formatted, r.reformat = !*plain, *reformat
+		p := r.steady(peakRate)
+		p.shed = p.rate > peakRate // Retries of an excess would go on long after the load's end.
+		if err := r.playSteady(ctx, "Peak", r.peakCast(), p); err != nil {
+			return err
+		}
+		if r.docs[0].formatted {
+			r.setPace(pace{})
+			r.stage("asking every route")
+			r.timeRecovery(ctx, r.now())
+		}
+		return nil
 	}
 	return s
 }

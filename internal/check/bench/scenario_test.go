@@ -12,7 +12,7 @@ import (
 // Small runs, to keep the scenarios from rotting between the times that someone plays them at full size.
 func TestScenariosPlayToTheEnd(t *testing.T) {
 	flags := map[string][]string{
-		"peak":         nil,
+		"peak":         {"--reformat=2s"},
 		"idle":         nil,
 		"hot":          nil,
 		"overload":     {"--documents=110", "--retry", "--ids=uuid"},

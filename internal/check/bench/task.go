@@ -243,7 +243,7 @@ func (t *task) reserve() bool {
 func (t *task) replace() {
 	r, agents := t.run, t.doc.agents[t.home.index]
 	agent, tokens := agents[t.IntN(len(agents))], leastTokens+t.IntN(topTokens-leastTokens+1)
-	index, rec := t.home.records.addInMode(t.due, t.doc.index, tokens, true, t.guarded)
+	index, rec := t.home.records.addInMode(t.due, t.doc.index, tokens, true, t.guarded, wording)
 	id := fmt.Sprintf("%s:%d", agent.name, agent.number(index))
 	request := client.Replacement{ID: id, Base: t.base, Old: t.old, New: t.new, Tokens: int64(tokens), Reservation: t.hold}
 	if t.guarded {

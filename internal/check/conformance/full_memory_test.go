@@ -71,7 +71,7 @@ func TestPeakDoesNotFillTheContractOnTheLeastBudget(t *testing.T) { keepsUpWithP
 func keepsUpWithPeak(t *testing.T, budget memory.Size) {
 	c := labtest.Start(t, lab.Config{Memory: budget, PoolLimit: 1e15})
 	peak := func(when, duration string) {
-		bench := exec.Command(labtest.Checker(t), "bench", "peak", "--doc", "contract", "--duration", duration, "--watchers", "3")
+		bench := exec.Command(labtest.Checker(t), "bench", "peak", "--plain", "--doc", "contract", "--duration", duration, "--watchers", "3")
 		for _, n := range c.Nodes {
 			bench.Args = append(bench.Args, "--site", n.Site+"="+n.URL)
 		}
