@@ -10,10 +10,11 @@ import (
 	"strings"
 )
 
-// compare plays Peak and Hot on the two builds in turn, each time on an empty cluster, and prints how they differ.
+// compare plays plain Peak, Peak on the real contract, and Hot on the two builds in turn, each time on an empty cluster, and prints how they differ.
 func compare() error {
 	jobs := chosen([]job{
 		{name: "peak", args: "peak --plain --warm-up 20s --duration " + duration.String(), figures: steadyFigures},
+		{name: "contract", args: "peak --warm-up 20s --duration " + duration.String(), figures: steadyFigures + " structure_p99_ms clause_p99_ms to_check_p99_ms"},
 		{name: "hot", args: "hot --rate 8000 --warm-up 5s --duration " + duration.String(), figures: steadyFigures},
 	})
 	for run := range *runs {
