@@ -189,7 +189,18 @@ func (b *backupWriter) addLedger(day time.Time, evenIfEmpty bool) error {
 	if err != nil {
 		return err
 	}
-	return b.call.writeLedger(tokens.LedgerQuery{At: day}, file)
+	// No row is hidden, since whoever may take a backup gets every text too.
+	var row []byte
+	var sum int64
+	_, err = tokens.ChargesOp.Do(&b.call.req, tokens.LedgerQuery{At: day, Visit: func(charge tokens.Charge) error {
+		row, sum = appendCharge(row[:0], charge), sum+charge.Tokens
+		_, err := file.Write(row)
+		return err
+	}})
+	if err == nil && sum < pool.Spent { // The pool was read first, so the ledger can only have gained on it.
+		return problem.New(problem.Recovering, "the ledger of %s has %d of the %d tokens that were spent: ask again, at any site", day.UTC().Format(time.RFC3339), sum, pool.Spent)
+	}
+	return err
 }
 
 func (b *backupWriter) add(name, text string) error {
