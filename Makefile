@@ -109,6 +109,7 @@ mutants:
 model:
 	go test ./internal/check/model -v -timeout 0 -long -walks 10000000
 	go test -tags long ./internal/check/model/takeovers -v -timeout 0
+	go test ./internal/check/model/forks -v -timeout 0 -steps 9
 	go test ./internal/check/model/footprints -v -timeout 0 -seeds 100000 -length 1 -entries 3
 	go test ./internal/check/model/precedence -v -timeout 0 -authors 3
 	go test ./internal/check/model/precedence -v -timeout 0 -replacements 3
