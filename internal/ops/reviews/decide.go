@@ -117,9 +117,7 @@ func (o *Ops) askForVerdict(ctx context.Context, d Decision, began time.Time) (D
 		return decided, err
 	}
 	if err == nil && d.Verdict == review.Accepted && len(listed) == 1 && listed[0].WasRuledOutdated() {
-		if givenUp, _ := o.HasGivenUpIDs(ctx, d.Doc, d.Suggestion); givenUp { // That verdict is not given again.
-			return Decided{}, errWordsChanged
-		}
+		err = refuseRepeatedVerdict(o.HasGivenUpIDs(ctx, d.Doc, d.Suggestion))
 	}
 	if err == nil {
 		err = o.request(ctx, d, listed, version)
@@ -128,6 +126,14 @@ func (o *Ops) askForVerdict(ctx context.Context, d Decision, began time.Time) (D
 		return Decided{}, err
 	}
 	return o.outcomeOf(ctx, d, verdictWithin-time.Since(began))
+}
+
+// refuseRepeatedVerdict is for a suggestion that was ruled outdated. If the record of that verdict may have been given up, it is not given again.
+func refuseRepeatedVerdict(hasGivenUpIDs bool, err error) error {
+	if err == nil && hasGivenUpIDs {
+		return errWordsChanged
+	}
+	return err
 }
 
 // outcomeInHistory is for a suggestion that is not in the text, and has no verdict on record.
