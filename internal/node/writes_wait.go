@@ -22,7 +22,7 @@ type WritesWait struct {
 
 // OverrideCost is what an override would give up, as things stand.
 type OverrideCost struct {
-	Risk  Risk     `json:"risk" jsonschema:"none: these sites have every acknowledged edit; conditional: they have, unless one is on an old disk or has been replaced; loss: edits that only these sites had are lost"`
+	Risk  Risk     `json:"risk" jsonschema:"none: these sites have every acknowledged edit; conditional: they have, unless one is on an old disk, has been replaced, or was left out by an earlier override; loss: edits that only these sites had are lost"`
 	Sites []string `json:"sites,omitempty"`
 }
 
@@ -61,7 +61,7 @@ func (n *Node) describeWait(s *ShardStatus, layout *directory.Layout) *ShardWait
 			wait.For = append(wait.For, host.ID)
 		}
 	}
-	switch cost := view.CostOfOverride(survivors); {
+	switch cost := view.CostOfOverride(survivors, layout.Table.Forks[shard]); {
 	case cost.Covering != 0:
 		wait.Override = OverrideCost{NoRisk, n.directory.SiteNames(cost.Covering)}
 	case cost.Unproven != 0:
@@ -130,7 +130,8 @@ func (c OverrideCost) String() string {
 	case c.Risk == NoRisk:
 		return fmt.Sprintf("An override would lose no edit: every acknowledged one is at %s, whose replicas have kept running.", sites)
 	case c.Risk == Conditional:
-		return fmt.Sprintf("An override would lose no edit if every node of %s is on the disk that it last used, with no earlier copy put back, and none that is silent has taken over. "+
+		return fmt.Sprintf("An override would lose no edit if every node of %s is on the disk that it last used, with no earlier copy put back, "+
+			"none that is silent has taken over, and no earlier override has left it out. "+
 			"Otherwise it loses the edits that were acknowledged since with a silent site, and that reached no other.", sites)
 	case sites == "":
 		return "An override may lose acknowledged edits."

@@ -112,6 +112,7 @@ The code and the model cite these by number.
 11. **Quota.** Each view splits what is left of the shard's tokens, for every date, afresh among its members. A site spends only its own share.
 12. **Freshness.** The answer to a probe proves freshness only if the two incarnations are a quorum by having recovered: see [below](#freshness).
 13. **Timelines.** A replica enters a view only if that view's history has all that the replica knows to be committed, and has not leapt over its own view: see [below](#overrides-and-timelines).
+14. **Forks.** Every node records each shard's latest timeline in the placement table. No shard is taken over, and no view is formed, on the word of one site from an earlier timeline. Every new ballot is above that record ([why](forks.md)).
 
 A view change that fails is simply abandoned. Its promises stand, so its participants cannot write until a later one succeeds.
 
@@ -293,10 +294,11 @@ If an override's view change fails, the next that relies on its promises is an o
 A new timeline uses the same places in the logs for other entries, so counting entries cannot tell whether an old disk belongs to it. Each view therefore lists its last 256 **forks**: the timeline that was left, its last view, and how much of that view's logs was kept.
 A replica finds the last timeline that its own history shares with a later view's. If it has committed anything beyond the point where they parted, it never enters that view. After a restart, that goes for all that it holds, unless it took part.
 
-- Once both other sites are in later views, it stops. Once they are both active, or share a timeline and either one has kept running or all three disks are restored, its node sets that copy of the shard aside for the operator, and starts a blank replica. One site's word is not enough, since that site's may be the disk that was given up.
+- Once both other sites are in later views, it stops. Once they are both active, or share a timeline and either one has kept running, that timeline descends from the copy's, or all three disks are restored, its node sets that copy of the shard aside for the operator, and starts a blank replica. One site's word is not enough, since that site's may be the disk that was given up.
 - A disk that was given up may have the highest ballot, after an override or under a fast clock. But a timeline begins only with all three sites, or by an override. So if the other two share another timeline, neither has promised
   that ballot, and one has kept running, they ignore the restarted replica. It stops when it sees them both active. If all three have restarted, they wait, and `status` says why.
   Such a replica proposes no view of two with a running site that has not promised its ballot, even if it does not hear the third.
+- A view that replaces one of two voters without attesters begins a **branch**. That is a timeline for versions and forks. The rules in this list compare **trunks**: the last timelines that were not branches ([why](forks.md)).
 - The registrations on a restarted replica's disk from another timeline fence nobody.
 - Two voters can also forget a view on one timeline. Every view needs the promises of both, so a history has none between two ballots that one of them promised in a row. That is a **leap**. It ends with its era, since an override needs no such promise.
   Each promise has its maker's leaps since it last installed a view, and each view keeps 256 of its history's. A replica never enters a view that has leapt over its own ([why](../bugs/0.4/given-up-disks.md#5-no-site-that-knows-the-true-view-is-active)).

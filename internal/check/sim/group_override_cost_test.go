@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/core/view"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/placement"
@@ -88,7 +87,7 @@ func (g *groups) judgeCosts(free, dear *atomic.Int64) (isFree bool) {
 		all := true
 		for shard := range placement.All.Each() {
 			survivors := m.node.directory.Survivors(shard, m.node.directory.Layout(), m.node.replicas.Current(shard) != nil)
-			covering := view.CostOfOverride(survivors).Covering
+			covering := view.CostOfOverride(survivors, m.node.directory.Layout().Table.Forks[shard]).Covering
 			if covering == 0 {
 				all = all && !m.node.directory.Layout().Mine.Has(shard)
 				dear.Add(1)
@@ -110,13 +109,5 @@ func (g *groups) judgeCosts(free, dear *atomic.Int64) (isFree bool) {
 
 // overrideAtA leaves the judging to the oracle, which fails any view that starts without a committed entry.
 func (g *groups) overrideAtA() {
-	for _, m := range g.at(0) {
-		for shard := range m.node.directory.Layout().Mine.Each() {
-			if h := m.node.replicas.Current(shard); h != nil {
-				h.Do(func(r *replica.Replica) { r.Override(1) })
-			}
-		}
-	}
-	g.run(3 * time.Second)
-	g.expectEditsAtA("after the override")
+	g.override(0, 1)
 }

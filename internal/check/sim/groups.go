@@ -26,9 +26,10 @@ type groups struct {
 	// narrow is how long a large message takes from one site to another, while small ones pass as ever.
 	narrow [mesh.Sites][mesh.Sites]time.Duration
 
-	losesEdits  bool        // by design, so copies may be erased that have the last of something
-	carriesAsks bool        // otherwise requests for quota are dropped, since the pool is ample
-	placesIn    wire.Format // the format as the reconcilers see it
+	losesEdits  bool         // by design, so copies may be erased that have the last of something
+	leftOut     mesh.SiteSet // by an override, so their disks may be set aside
+	carriesAsks bool         // otherwise requests for quota are dropped, since the pool is ample
+	placesIn    wire.Format  // the format as the reconcilers see it
 	GroupCoverage
 }
 

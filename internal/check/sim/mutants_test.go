@@ -149,7 +149,7 @@ var mutants = []mutant{
 	one("seal-with-a-clock-behind", "core/view/seal.go", "if clockBehind || ", "if "),
 	one("seal-on-a-disk-known-to-be-old", "core/view/seal.go", " || m.state.Old", ""),
 	one("seal-of-a-replaced-incarnation", "core/view/seal.go", "sealed.replaced(m.config.Site, theirs) || ", ""),
-	one("seal-beside-another-timeline", "core/view/seal.go", " || !theirs.View.IsZero() && theirs.Timeline != s.Timeline", ""),
+	one("seal-beside-another-timeline", "core/view/seal.go", " || !theirs.View.IsZero() && !theirs.SharesTrunk(&sealed)", ""),
 	one("seal-on-another-timeline", "core/view/seal.go", "return m.current.Timeline != s.Timeline", "return false"),
 	one("seal-of-an-erased-shard", "core/view/seal.go", " && registered {", " && (registered || true) {"),
 	one("seal-without-what-was-shown", "core/view/seal.go", "if !m.holdsAllOf(h) {", "if false {"),

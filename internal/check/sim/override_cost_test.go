@@ -108,5 +108,5 @@ func (w *World) costOfOverride() view.OverrideCost {
 			survivors[s.id] = &view.Survivor{State: status.State, Progress: status.Progress}
 		}
 	}
-	return view.CostOfOverride(survivors)
+	return view.CostOfOverride(survivors, view.Latest{})
 }

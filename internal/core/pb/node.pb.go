@@ -32,6 +32,7 @@ type PlacementTable struct {
 	ClusterId     uint64                  `protobuf:"fixed64,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	Claims        []*PlacementTable_Claim `protobuf:"bytes,3,rep,name=claims,proto3" json:"claims,omitempty"`
 	Loads         []*PlacementTable_Load  `protobuf:"bytes,4,rep,name=loads,proto3" json:"loads,omitempty"`
+	Forks         []*PlacementTable_Fork  `protobuf:"bytes,5,rep,name=forks,proto3" json:"forks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -90,6 +91,13 @@ func (x *PlacementTable) GetClaims() []*PlacementTable_Claim {
 func (x *PlacementTable) GetLoads() []*PlacementTable_Load {
 	if x != nil {
 		return x.Loads
+	}
+	return nil
+}
+
+func (x *PlacementTable) GetForks() []*PlacementTable_Fork {
+	if x != nil {
+		return x.Forks
 	}
 	return nil
 }
@@ -461,7 +469,9 @@ type Gossip struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Digest uint64                 `protobuf:"fixed64,1,opt,name=digest,proto3" json:"digest,omitempty"`
 	// A PlacementTable, which its sender encodes only once. It is absent if the receiver has the same.
-	Table         []byte `protobuf:"bytes,2,opt,name=table,proto3" json:"table,omitempty"`
+	Table []byte `protobuf:"bytes,2,opt,name=table,proto3" json:"table,omitempty"`
+	// The digest of the table's forks. It is zero from a build that keeps none.
+	ForksDigest   uint64 `protobuf:"fixed64,3,opt,name=forks_digest,json=forksDigest,proto3" json:"forks_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -508,6 +518,13 @@ func (x *Gossip) GetTable() []byte {
 		return x.Table
 	}
 	return nil
+}
+
+func (x *Gossip) GetForksDigest() uint64 {
+	if x != nil {
+		return x.ForksDigest
+	}
+	return 0
 }
 
 type Probe struct {
@@ -1423,6 +1440,66 @@ func (x *PlacementTable_Load) GetUnits() uint64 {
 	return 0
 }
 
+type PlacementTable_Fork struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Round         uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	Timeline      uint32                 `protobuf:"fixed32,3,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlacementTable_Fork) Reset() {
+	*x = PlacementTable_Fork{}
+	mi := &file_internal_core_pb_node_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlacementTable_Fork) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlacementTable_Fork) ProtoMessage() {}
+
+func (x *PlacementTable_Fork) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_pb_node_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlacementTable_Fork.ProtoReflect.Descriptor instead.
+func (*PlacementTable_Fork) Descriptor() ([]byte, []int) {
+	return file_internal_core_pb_node_proto_rawDescGZIP(), []int{0, 2}
+}
+
+func (x *PlacementTable_Fork) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *PlacementTable_Fork) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *PlacementTable_Fork) GetTimeline() uint32 {
+	if x != nil {
+		return x.Timeline
+	}
+	return 0
+}
+
 // Counters has lists of equal length.
 type PoolReport_Counters struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1434,7 +1511,7 @@ type PoolReport_Counters struct {
 
 func (x *PoolReport_Counters) Reset() {
 	*x = PoolReport_Counters{}
-	mi := &file_internal_core_pb_node_proto_msgTypes[14]
+	mi := &file_internal_core_pb_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1446,7 +1523,7 @@ func (x *PoolReport_Counters) String() string {
 func (*PoolReport_Counters) ProtoMessage() {}
 
 func (x *PoolReport_Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_node_proto_msgTypes[14]
+	mi := &file_internal_core_pb_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1498,7 +1575,7 @@ type PolicyMessage_Compare struct {
 
 func (x *PolicyMessage_Compare) Reset() {
 	*x = PolicyMessage_Compare{}
-	mi := &file_internal_core_pb_node_proto_msgTypes[15]
+	mi := &file_internal_core_pb_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1510,7 +1587,7 @@ func (x *PolicyMessage_Compare) String() string {
 func (*PolicyMessage_Compare) ProtoMessage() {}
 
 func (x *PolicyMessage_Compare) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_node_proto_msgTypes[15]
+	mi := &file_internal_core_pb_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1615,7 +1692,7 @@ type PolicyMessage_Difference struct {
 
 func (x *PolicyMessage_Difference) Reset() {
 	*x = PolicyMessage_Difference{}
-	mi := &file_internal_core_pb_node_proto_msgTypes[16]
+	mi := &file_internal_core_pb_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1627,7 +1704,7 @@ func (x *PolicyMessage_Difference) String() string {
 func (*PolicyMessage_Difference) ProtoMessage() {}
 
 func (x *PolicyMessage_Difference) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_node_proto_msgTypes[16]
+	mi := &file_internal_core_pb_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1730,7 +1807,7 @@ type PolicyMessage_Lineage struct {
 
 func (x *PolicyMessage_Lineage) Reset() {
 	*x = PolicyMessage_Lineage{}
-	mi := &file_internal_core_pb_node_proto_msgTypes[17]
+	mi := &file_internal_core_pb_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1742,7 +1819,7 @@ func (x *PolicyMessage_Lineage) String() string {
 func (*PolicyMessage_Lineage) ProtoMessage() {}
 
 func (x *PolicyMessage_Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_node_proto_msgTypes[17]
+	mi := &file_internal_core_pb_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1805,7 +1882,7 @@ type PolicyMessage_News struct {
 
 func (x *PolicyMessage_News) Reset() {
 	*x = PolicyMessage_News{}
-	mi := &file_internal_core_pb_node_proto_msgTypes[18]
+	mi := &file_internal_core_pb_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1817,7 +1894,7 @@ func (x *PolicyMessage_News) String() string {
 func (*PolicyMessage_News) ProtoMessage() {}
 
 func (x *PolicyMessage_News) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_node_proto_msgTypes[18]
+	mi := &file_internal_core_pb_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1863,7 +1940,7 @@ type PolicyMessage_Offer struct {
 
 func (x *PolicyMessage_Offer) Reset() {
 	*x = PolicyMessage_Offer{}
-	mi := &file_internal_core_pb_node_proto_msgTypes[19]
+	mi := &file_internal_core_pb_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1875,7 +1952,7 @@ func (x *PolicyMessage_Offer) String() string {
 func (*PolicyMessage_Offer) ProtoMessage() {}
 
 func (x *PolicyMessage_Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_node_proto_msgTypes[19]
+	mi := &file_internal_core_pb_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1917,7 +1994,7 @@ type PolicyMessage_Saved struct {
 
 func (x *PolicyMessage_Saved) Reset() {
 	*x = PolicyMessage_Saved{}
-	mi := &file_internal_core_pb_node_proto_msgTypes[20]
+	mi := &file_internal_core_pb_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1929,7 +2006,7 @@ func (x *PolicyMessage_Saved) String() string {
 func (*PolicyMessage_Saved) ProtoMessage() {}
 
 func (x *PolicyMessage_Saved) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_node_proto_msgTypes[20]
+	mi := &file_internal_core_pb_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1997,7 +2074,7 @@ type PolicyMessage_Ask struct {
 
 func (x *PolicyMessage_Ask) Reset() {
 	*x = PolicyMessage_Ask{}
-	mi := &file_internal_core_pb_node_proto_msgTypes[21]
+	mi := &file_internal_core_pb_node_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2009,7 +2086,7 @@ func (x *PolicyMessage_Ask) String() string {
 func (*PolicyMessage_Ask) ProtoMessage() {}
 
 func (x *PolicyMessage_Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_node_proto_msgTypes[21]
+	mi := &file_internal_core_pb_node_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2036,13 +2113,14 @@ var File_internal_core_pb_node_proto protoreflect.FileDescriptor
 
 const file_internal_core_pb_node_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/core/pb/node.proto\x12\tquillmesh\x1a\x1finternal/core/pb/protocol.proto\"\xf3\x02\n" +
+	"\x1binternal/core/pb/node.proto\x12\tquillmesh\x1a\x1finternal/core/pb/protocol.proto\"\xf9\x03\n" +
 	"\x0ePlacementTable\x12\x18\n" +
 	"\afounded\x18\x01 \x01(\x06R\afounded\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\x06R\tclusterId\x127\n" +
 	"\x06claims\x18\x03 \x03(\v2\x1f.quillmesh.PlacementTable.ClaimR\x06claims\x124\n" +
-	"\x05loads\x18\x04 \x03(\v2\x1e.quillmesh.PlacementTable.LoadR\x05loads\x1ae\n" +
+	"\x05loads\x18\x04 \x03(\v2\x1e.quillmesh.PlacementTable.LoadR\x05loads\x124\n" +
+	"\x05forks\x18\x05 \x03(\v2\x1e.quillmesh.PlacementTable.ForkR\x05forks\x1ae\n" +
 	"\x05Claim\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x1e\n" +
@@ -2055,7 +2133,11 @@ const file_internal_core_pb_node_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x14\n" +
-	"\x05units\x18\x03 \x01(\x04R\x05units\"\xbf\x01\n" +
+	"\x05units\x18\x03 \x01(\x04R\x05units\x1aN\n" +
+	"\x04Fork\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
+	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1a\n" +
+	"\btimeline\x18\x03 \x01(\aR\btimeline\"\xbf\x01\n" +
 	"\x04Ping\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x03R\x04sent\x12\x12\n" +
@@ -2094,10 +2176,11 @@ const file_internal_core_pb_node_proto_rawDesc = "" +
 	"heardWhole\x12\x1b\n" +
 	"\tslow_disk\x18\x16 \x01(\bR\bslowDisk\x12\x12\n" +
 	"\x04late\x18( \x01(\bR\x04late\x12\x1a\n" +
-	"\bhandicap\x18) \x01(\rR\bhandicap\"6\n" +
+	"\bhandicap\x18) \x01(\rR\bhandicap\"Y\n" +
 	"\x06Gossip\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12\x14\n" +
-	"\x05table\x18\x02 \x01(\fR\x05table\"W\n" +
+	"\x05table\x18\x02 \x01(\fR\x05table\x12!\n" +
+	"\fforks_digest\x18\x03 \x01(\x06R\vforksDigest\"W\n" +
 	"\x05Probe\x12#\n" +
 	"\x04ping\x18\x01 \x01(\v2\x0f.quillmesh.PingR\x04ping\x12)\n" +
 	"\x06gossip\x18\x02 \x01(\v2\x11.quillmesh.GossipR\x06gossip\"\x81\x01\n" +
@@ -2238,7 +2321,7 @@ func file_internal_core_pb_node_proto_rawDescGZIP() []byte {
 	return file_internal_core_pb_node_proto_rawDescData
 }
 
-var file_internal_core_pb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_core_pb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_core_pb_node_proto_goTypes = []any{
 	(*PlacementTable)(nil),           // 0: quillmesh.PlacementTable
 	(*Ping)(nil),                     // 1: quillmesh.Ping
@@ -2254,42 +2337,44 @@ var file_internal_core_pb_node_proto_goTypes = []any{
 	(*CallExtension)(nil),            // 11: quillmesh.CallExtension
 	(*PlacementTable_Claim)(nil),     // 12: quillmesh.PlacementTable.Claim
 	(*PlacementTable_Load)(nil),      // 13: quillmesh.PlacementTable.Load
-	(*PoolReport_Counters)(nil),      // 14: quillmesh.PoolReport.Counters
-	(*PolicyMessage_Compare)(nil),    // 15: quillmesh.PolicyMessage.Compare
-	(*PolicyMessage_Difference)(nil), // 16: quillmesh.PolicyMessage.Difference
-	(*PolicyMessage_Lineage)(nil),    // 17: quillmesh.PolicyMessage.Lineage
-	(*PolicyMessage_News)(nil),       // 18: quillmesh.PolicyMessage.News
-	(*PolicyMessage_Offer)(nil),      // 19: quillmesh.PolicyMessage.Offer
-	(*PolicyMessage_Saved)(nil),      // 20: quillmesh.PolicyMessage.Saved
-	(*PolicyMessage_Ask)(nil),        // 21: quillmesh.PolicyMessage.Ask
-	(*Status)(nil),                   // 22: quillmesh.Status
+	(*PlacementTable_Fork)(nil),      // 14: quillmesh.PlacementTable.Fork
+	(*PoolReport_Counters)(nil),      // 15: quillmesh.PoolReport.Counters
+	(*PolicyMessage_Compare)(nil),    // 16: quillmesh.PolicyMessage.Compare
+	(*PolicyMessage_Difference)(nil), // 17: quillmesh.PolicyMessage.Difference
+	(*PolicyMessage_Lineage)(nil),    // 18: quillmesh.PolicyMessage.Lineage
+	(*PolicyMessage_News)(nil),       // 19: quillmesh.PolicyMessage.News
+	(*PolicyMessage_Offer)(nil),      // 20: quillmesh.PolicyMessage.Offer
+	(*PolicyMessage_Saved)(nil),      // 21: quillmesh.PolicyMessage.Saved
+	(*PolicyMessage_Ask)(nil),        // 22: quillmesh.PolicyMessage.Ask
+	(*Status)(nil),                   // 23: quillmesh.Status
 }
 var file_internal_core_pb_node_proto_depIdxs = []int32{
 	12, // 0: quillmesh.PlacementTable.claims:type_name -> quillmesh.PlacementTable.Claim
 	13, // 1: quillmesh.PlacementTable.loads:type_name -> quillmesh.PlacementTable.Load
-	1,  // 2: quillmesh.Pong.ping:type_name -> quillmesh.Ping
-	22, // 3: quillmesh.Pong.statuses:type_name -> quillmesh.Status
-	1,  // 4: quillmesh.Probe.ping:type_name -> quillmesh.Ping
-	4,  // 5: quillmesh.Probe.gossip:type_name -> quillmesh.Gossip
-	2,  // 6: quillmesh.ProbeReply.pong:type_name -> quillmesh.Pong
-	3,  // 7: quillmesh.ProbeReply.news:type_name -> quillmesh.News
-	4,  // 8: quillmesh.ProbeReply.gossip:type_name -> quillmesh.Gossip
-	14, // 9: quillmesh.PoolReport.given_today:type_name -> quillmesh.PoolReport.Counters
-	14, // 10: quillmesh.PoolReport.given_later:type_name -> quillmesh.PoolReport.Counters
-	14, // 11: quillmesh.PoolReport.given_before:type_name -> quillmesh.PoolReport.Counters
-	14, // 12: quillmesh.PoolReport.given_in_advance:type_name -> quillmesh.PoolReport.Counters
-	15, // 13: quillmesh.PolicyMessage.compare:type_name -> quillmesh.PolicyMessage.Compare
-	16, // 14: quillmesh.PolicyMessage.difference:type_name -> quillmesh.PolicyMessage.Difference
-	19, // 15: quillmesh.PolicyMessage.offer:type_name -> quillmesh.PolicyMessage.Offer
-	20, // 16: quillmesh.PolicyMessage.saved:type_name -> quillmesh.PolicyMessage.Saved
-	18, // 17: quillmesh.PolicyMessage.news:type_name -> quillmesh.PolicyMessage.News
-	21, // 18: quillmesh.PolicyMessage.ask:type_name -> quillmesh.PolicyMessage.Ask
-	17, // 19: quillmesh.PolicyMessage.Difference.lineage:type_name -> quillmesh.PolicyMessage.Lineage
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	14, // 2: quillmesh.PlacementTable.forks:type_name -> quillmesh.PlacementTable.Fork
+	1,  // 3: quillmesh.Pong.ping:type_name -> quillmesh.Ping
+	23, // 4: quillmesh.Pong.statuses:type_name -> quillmesh.Status
+	1,  // 5: quillmesh.Probe.ping:type_name -> quillmesh.Ping
+	4,  // 6: quillmesh.Probe.gossip:type_name -> quillmesh.Gossip
+	2,  // 7: quillmesh.ProbeReply.pong:type_name -> quillmesh.Pong
+	3,  // 8: quillmesh.ProbeReply.news:type_name -> quillmesh.News
+	4,  // 9: quillmesh.ProbeReply.gossip:type_name -> quillmesh.Gossip
+	15, // 10: quillmesh.PoolReport.given_today:type_name -> quillmesh.PoolReport.Counters
+	15, // 11: quillmesh.PoolReport.given_later:type_name -> quillmesh.PoolReport.Counters
+	15, // 12: quillmesh.PoolReport.given_before:type_name -> quillmesh.PoolReport.Counters
+	15, // 13: quillmesh.PoolReport.given_in_advance:type_name -> quillmesh.PoolReport.Counters
+	16, // 14: quillmesh.PolicyMessage.compare:type_name -> quillmesh.PolicyMessage.Compare
+	17, // 15: quillmesh.PolicyMessage.difference:type_name -> quillmesh.PolicyMessage.Difference
+	20, // 16: quillmesh.PolicyMessage.offer:type_name -> quillmesh.PolicyMessage.Offer
+	21, // 17: quillmesh.PolicyMessage.saved:type_name -> quillmesh.PolicyMessage.Saved
+	19, // 18: quillmesh.PolicyMessage.news:type_name -> quillmesh.PolicyMessage.News
+	22, // 19: quillmesh.PolicyMessage.ask:type_name -> quillmesh.PolicyMessage.Ask
+	18, // 20: quillmesh.PolicyMessage.Difference.lineage:type_name -> quillmesh.PolicyMessage.Lineage
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_pb_node_proto_init() }
@@ -2312,7 +2397,7 @@ func file_internal_core_pb_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_pb_node_proto_rawDesc), len(file_internal_core_pb_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -361,6 +361,8 @@ type ViewState struct {
 	LastHeard           *ViewState_LastHeard   `protobuf:"bytes,11,opt,name=last_heard,json=lastHeard,proto3" json:"last_heard,omitempty"`
 	Resumed             uint64                 `protobuf:"fixed64,12,opt,name=resumed,proto3" json:"resumed,omitempty"`
 	Location            []uint32               `protobuf:"fixed32,13,rep,packed,name=location,proto3" json:"location,omitempty"`
+	Latest              *Latest                `protobuf:"bytes,14,opt,name=latest,proto3" json:"latest,omitempty"`
+	BranchOf            uint32                 `protobuf:"fixed32,15,opt,name=branch_of,json=branchOf,proto3" json:"branch_of,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -486,6 +488,73 @@ func (x *ViewState) GetLocation() []uint32 {
 	return nil
 }
 
+func (x *ViewState) GetLatest() *Latest {
+	if x != nil {
+		return x.Latest
+	}
+	return nil
+}
+
+func (x *ViewState) GetBranchOf() uint32 {
+	if x != nil {
+		return x.BranchOf
+	}
+	return 0
+}
+
+// Latest is view.Latest.
+type Latest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Round         uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
+	Timeline      uint32                 `protobuf:"fixed32,2,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Latest) Reset() {
+	*x = Latest{}
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Latest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Latest) ProtoMessage() {}
+
+func (x *Latest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Latest.ProtoReflect.Descriptor instead.
+func (*Latest) Descriptor() ([]byte, []int) {
+	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Latest) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *Latest) GetTimeline() uint32 {
+	if x != nil {
+		return x.Timeline
+	}
+	return 0
+}
+
 type View struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ballot        *Ballot                `protobuf:"bytes,1,opt,name=ballot,proto3" json:"ballot,omitempty"`
@@ -508,7 +577,7 @@ type View struct {
 
 func (x *View) Reset() {
 	*x = View{}
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[5]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -520,7 +589,7 @@ func (x *View) String() string {
 func (*View) ProtoMessage() {}
 
 func (x *View) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[5]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -533,7 +602,7 @@ func (x *View) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use View.ProtoReflect.Descriptor instead.
 func (*View) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{5}
+	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *View) GetBallot() *Ballot {
@@ -652,7 +721,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[6]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -664,7 +733,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[6]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -677,7 +746,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{6}
+	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Proposal) GetBallot() *Ballot {
@@ -749,7 +818,7 @@ type Votes struct {
 
 func (x *Votes) Reset() {
 	*x = Votes{}
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[7]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -761,7 +830,7 @@ func (x *Votes) String() string {
 func (*Votes) ProtoMessage() {}
 
 func (x *Votes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[7]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -774,7 +843,7 @@ func (x *Votes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Votes.ProtoReflect.Descriptor instead.
 func (*Votes) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{7}
+	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Votes) GetView() *Ballot {
@@ -822,7 +891,7 @@ type Promises struct {
 
 func (x *Promises) Reset() {
 	*x = Promises{}
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[8]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -834,7 +903,7 @@ func (x *Promises) String() string {
 func (*Promises) ProtoMessage() {}
 
 func (x *Promises) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[8]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -847,7 +916,7 @@ func (x *Promises) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promises.ProtoReflect.Descriptor instead.
 func (*Promises) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{8}
+	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Promises) GetProposal() *Proposal {
@@ -873,7 +942,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[9]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -885,7 +954,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[9]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -898,7 +967,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{9}
+	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Refusal) GetBallot() *Ballot {
@@ -924,7 +993,7 @@ type Handoff struct {
 
 func (x *Handoff) Reset() {
 	*x = Handoff{}
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[10]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -936,7 +1005,7 @@ func (x *Handoff) String() string {
 func (*Handoff) ProtoMessage() {}
 
 func (x *Handoff) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[10]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -949,7 +1018,7 @@ func (x *Handoff) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handoff.ProtoReflect.Descriptor instead.
 func (*Handoff) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{10}
+	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Handoff) GetVotes() *Votes {
@@ -1013,7 +1082,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[11]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1025,7 +1094,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[11]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1038,7 +1107,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Fetch) GetNumber() uint64 {
@@ -1079,7 +1148,7 @@ type UpdateExtension struct {
 
 func (x *UpdateExtension) Reset() {
 	*x = UpdateExtension{}
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[12]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1091,7 +1160,7 @@ func (x *UpdateExtension) String() string {
 func (*UpdateExtension) ProtoMessage() {}
 
 func (x *UpdateExtension) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[12]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1104,7 +1173,7 @@ func (x *UpdateExtension) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateExtension.ProtoReflect.Descriptor instead.
 func (*UpdateExtension) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *UpdateExtension) GetView() *View {
@@ -1125,7 +1194,7 @@ type Speculative struct {
 
 func (x *Speculative) Reset() {
 	*x = Speculative{}
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[13]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1137,7 +1206,7 @@ func (x *Speculative) String() string {
 func (*Speculative) ProtoMessage() {}
 
 func (x *Speculative) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[13]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1150,7 +1219,7 @@ func (x *Speculative) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Speculative.ProtoReflect.Descriptor instead.
 func (*Speculative) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Speculative) GetBallot() *Ballot {
@@ -1179,7 +1248,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[14]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1191,7 +1260,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[14]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1204,7 +1273,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Status) GetProgress() []byte {
@@ -1232,7 +1301,7 @@ type HardState_Owed struct {
 
 func (x *HardState_Owed) Reset() {
 	*x = HardState_Owed{}
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[15]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1244,7 +1313,7 @@ func (x *HardState_Owed) String() string {
 func (*HardState_Owed) ProtoMessage() {}
 
 func (x *HardState_Owed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[15]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1291,7 +1360,7 @@ type HardState_Sighting struct {
 
 func (x *HardState_Sighting) Reset() {
 	*x = HardState_Sighting{}
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[16]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1303,7 +1372,7 @@ func (x *HardState_Sighting) String() string {
 func (*HardState_Sighting) ProtoMessage() {}
 
 func (x *HardState_Sighting) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[16]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1342,7 +1411,7 @@ type ViewState_Restart struct {
 
 func (x *ViewState_Restart) Reset() {
 	*x = ViewState_Restart{}
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[17]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1423,7 @@ func (x *ViewState_Restart) String() string {
 func (*ViewState_Restart) ProtoMessage() {}
 
 func (x *ViewState_Restart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[17]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1387,7 +1456,7 @@ type ViewState_LastHeard struct {
 
 func (x *ViewState_LastHeard) Reset() {
 	*x = ViewState_LastHeard{}
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[18]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1399,7 +1468,7 @@ func (x *ViewState_LastHeard) String() string {
 func (*ViewState_LastHeard) ProtoMessage() {}
 
 func (x *ViewState_LastHeard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[18]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1438,7 +1507,7 @@ type ViewState_LastHeard_Vote struct {
 
 func (x *ViewState_LastHeard_Vote) Reset() {
 	*x = ViewState_LastHeard_Vote{}
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[19]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1450,7 +1519,7 @@ func (x *ViewState_LastHeard_Vote) String() string {
 func (*ViewState_LastHeard_Vote) ProtoMessage() {}
 
 func (x *ViewState_LastHeard_Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[19]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1483,7 +1552,7 @@ type View_NoOp struct {
 
 func (x *View_NoOp) Reset() {
 	*x = View_NoOp{}
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[20]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1495,7 +1564,7 @@ func (x *View_NoOp) String() string {
 func (*View_NoOp) ProtoMessage() {}
 
 func (x *View_NoOp) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[20]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1508,7 +1577,7 @@ func (x *View_NoOp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use View_NoOp.ProtoReflect.Descriptor instead.
 func (*View_NoOp) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{5, 0}
+	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{6, 0}
 }
 
 func (x *View_NoOp) GetSite() uint32 {
@@ -1530,13 +1599,14 @@ type View_Fork struct {
 	From          uint32                 `protobuf:"fixed32,1,opt,name=from,proto3" json:"from,omitempty"`
 	Base          *Ballot                `protobuf:"bytes,2,opt,name=base,proto3" json:"base,omitempty"`
 	Kept          []uint64               `protobuf:"varint,3,rep,packed,name=kept,proto3" json:"kept,omitempty"`
+	IsBranch      bool                   `protobuf:"varint,4,opt,name=is_branch,json=isBranch,proto3" json:"is_branch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *View_Fork) Reset() {
 	*x = View_Fork{}
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[21]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1548,7 +1618,7 @@ func (x *View_Fork) String() string {
 func (*View_Fork) ProtoMessage() {}
 
 func (x *View_Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[21]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1561,7 +1631,7 @@ func (x *View_Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use View_Fork.ProtoReflect.Descriptor instead.
 func (*View_Fork) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{5, 1}
+	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{6, 1}
 }
 
 func (x *View_Fork) GetFrom() uint32 {
@@ -1585,6 +1655,13 @@ func (x *View_Fork) GetKept() []uint64 {
 	return nil
 }
 
+func (x *View_Fork) GetIsBranch() bool {
+	if x != nil {
+		return x.IsBranch
+	}
+	return false
+}
+
 type View_Leap struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	From          *Ballot                `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
@@ -1595,7 +1672,7 @@ type View_Leap struct {
 
 func (x *View_Leap) Reset() {
 	*x = View_Leap{}
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[22]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1607,7 +1684,7 @@ func (x *View_Leap) String() string {
 func (*View_Leap) ProtoMessage() {}
 
 func (x *View_Leap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[22]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1620,7 +1697,7 @@ func (x *View_Leap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use View_Leap.ProtoReflect.Descriptor instead.
 func (*View_Leap) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{5, 2}
+	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{6, 2}
 }
 
 func (x *View_Leap) GetFrom() *Ballot {
@@ -1651,7 +1728,7 @@ type Proposal_Fingerprint struct {
 
 func (x *Proposal_Fingerprint) Reset() {
 	*x = Proposal_Fingerprint{}
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[23]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1663,7 +1740,7 @@ func (x *Proposal_Fingerprint) String() string {
 func (*Proposal_Fingerprint) ProtoMessage() {}
 
 func (x *Proposal_Fingerprint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[23]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1676,7 +1753,7 @@ func (x *Proposal_Fingerprint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal_Fingerprint.ProtoReflect.Descriptor instead.
 func (*Proposal_Fingerprint) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{6, 0}
+	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *Proposal_Fingerprint) GetIncarnation() uint64 {
@@ -1734,13 +1811,15 @@ type Promises_Promise struct {
 	TellsResumed  bool                   `protobuf:"varint,11,opt,name=tells_resumed,json=tellsResumed,proto3" json:"tells_resumed,omitempty"`
 	Resumed       bool                   `protobuf:"varint,12,opt,name=resumed,proto3" json:"resumed,omitempty"`
 	Leaps         []*View_Leap           `protobuf:"bytes,13,rep,name=leaps,proto3" json:"leaps,omitempty"`
+	TellsReplaces bool                   `protobuf:"varint,14,opt,name=tells_replaces,json=tellsReplaces,proto3" json:"tells_replaces,omitempty"`
+	Replaces      bool                   `protobuf:"varint,15,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Promises_Promise) Reset() {
 	*x = Promises_Promise{}
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[24]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1752,7 +1831,7 @@ func (x *Promises_Promise) String() string {
 func (*Promises_Promise) ProtoMessage() {}
 
 func (x *Promises_Promise) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[24]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1765,7 +1844,7 @@ func (x *Promises_Promise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promises_Promise.ProtoReflect.Descriptor instead.
 func (*Promises_Promise) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{8, 0}
+	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{9, 0}
 }
 
 func (x *Promises_Promise) GetSite() uint32 {
@@ -1845,6 +1924,20 @@ func (x *Promises_Promise) GetLeaps() []*View_Leap {
 	return nil
 }
 
+func (x *Promises_Promise) GetTellsReplaces() bool {
+	if x != nil {
+		return x.TellsReplaces
+	}
+	return false
+}
+
+func (x *Promises_Promise) GetReplaces() bool {
+	if x != nil {
+		return x.Replaces
+	}
+	return false
+}
+
 var File_internal_core_pb_protocol_proto protoreflect.FileDescriptor
 
 const file_internal_core_pb_protocol_proto_rawDesc = "" +
@@ -1883,7 +1976,7 @@ const file_internal_core_pb_protocol_proto_rawDesc = "" +
 	"\x04held\x18\x03 \x03(\x04R\x04held\x1aM\n" +
 	"\bSighting\x12\x1a\n" +
 	"\blocation\x18\x01 \x03(\aR\blocation\x12%\n" +
-	"\x04view\x18\x02 \x01(\v2\x11.quillmesh.BallotR\x04viewJ\x04\b\r\x10\x0eJ\x04\b\x0e\x10\x0f\"\xb3\x05\n" +
+	"\x04view\x18\x02 \x01(\v2\x11.quillmesh.BallotR\x04viewJ\x04\b\r\x10\x0eJ\x04\b\x0e\x10\x0f\"\xfb\x05\n" +
 	"\tViewState\x123\n" +
 	"\n" +
 	"hard_state\x18\x01 \x01(\v2\x14.quillmesh.HardStateR\thardState\x12 \n" +
@@ -1900,14 +1993,19 @@ const file_internal_core_pb_protocol_proto_rawDesc = "" +
 	"\n" +
 	"last_heard\x18\v \x01(\v2\x1e.quillmesh.ViewState.LastHeardR\tlastHeard\x12\x18\n" +
 	"\aresumed\x18\f \x01(\x06R\aresumed\x12\x1a\n" +
-	"\blocation\x18\r \x03(\aR\blocation\x1a%\n" +
+	"\blocation\x18\r \x03(\aR\blocation\x12)\n" +
+	"\x06latest\x18\x0e \x01(\v2\x11.quillmesh.LatestR\x06latest\x12\x1b\n" +
+	"\tbranch_of\x18\x0f \x01(\aR\bbranchOf\x1a%\n" +
 	"\aRestart\x12\x14\n" +
 	"\x05found\x18\x01 \x03(\x04R\x05foundJ\x04\b\x02\x10\x03\x1a\x82\x01\n" +
 	"\tLastHeard\x12\x18\n" +
 	"\amembers\x18\x01 \x01(\rR\amembers\x129\n" +
 	"\x05votes\x18\x02 \x03(\v2#.quillmesh.ViewState.LastHeard.VoteR\x05votes\x1a \n" +
 	"\x04Vote\x12\x18\n" +
-	"\aentries\x18\x01 \x03(\x04R\aentries\"\xb7\x05\n" +
+	"\aentries\x18\x01 \x03(\x04R\aentries\":\n" +
+	"\x06Latest\x12\x14\n" +
+	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x1a\n" +
+	"\btimeline\x18\x02 \x01(\aR\btimeline\"\xd4\x05\n" +
 	"\x04View\x12)\n" +
 	"\x06ballot\x18\x01 \x01(\v2\x11.quillmesh.BallotR\x06ballot\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x18\n" +
@@ -1926,11 +2024,12 @@ const file_internal_core_pb_protocol_proto_rawDesc = "" +
 	"\x05leaps\x18\x0e \x03(\v2\x14.quillmesh.View.LeapR\x05leaps\x1a,\n" +
 	"\x04NoOp\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x10\n" +
-	"\x03seq\x18\x02 \x01(\x04R\x03seq\x1aU\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seq\x1ar\n" +
 	"\x04Fork\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\aR\x04from\x12%\n" +
 	"\x04base\x18\x02 \x01(\v2\x11.quillmesh.BallotR\x04base\x12\x12\n" +
-	"\x04kept\x18\x03 \x03(\x04R\x04kept\x1aP\n" +
+	"\x04kept\x18\x03 \x03(\x04R\x04kept\x12\x1b\n" +
+	"\tis_branch\x18\x04 \x01(\bR\bisBranch\x1aP\n" +
 	"\x04Leap\x12%\n" +
 	"\x04from\x18\x01 \x01(\v2\x11.quillmesh.BallotR\x04from\x12!\n" +
 	"\x02to\x18\x02 \x01(\v2\x11.quillmesh.BallotR\x02to\"\xbe\x04\n" +
@@ -1955,10 +2054,10 @@ const file_internal_core_pb_protocol_proto_rawDesc = "" +
 	"\x05voted\x18\x02 \x03(\x04R\x05voted\x12\x1c\n" +
 	"\tcontinues\x18\x03 \x01(\rR\tcontinues\x12+\n" +
 	"\askipped\x18\x04 \x03(\v2\x11.quillmesh.BallotR\askipped\x12\x18\n" +
-	"\acounted\x18\x05 \x01(\x04R\acounted\"\xd1\x03\n" +
+	"\acounted\x18\x05 \x01(\x04R\acounted\"\x94\x04\n" +
 	"\bPromises\x12/\n" +
 	"\bproposal\x18\x01 \x01(\v2\x13.quillmesh.ProposalR\bproposal\x127\n" +
-	"\bpromises\x18\x02 \x03(\v2\x1b.quillmesh.Promises.PromiseR\bpromises\x1a\xda\x02\n" +
+	"\bpromises\x18\x02 \x03(\v2\x1b.quillmesh.Promises.PromiseR\bpromises\x1a\x9d\x03\n" +
 	"\aPromise\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12%\n" +
 	"\x04view\x18\x02 \x01(\v2\x11.quillmesh.BallotR\x04view\x12\x12\n" +
@@ -1972,7 +2071,9 @@ const file_internal_core_pb_protocol_proto_rawDesc = "" +
 	" \x03(\x04R\x06backed\x12#\n" +
 	"\rtells_resumed\x18\v \x01(\bR\ftellsResumed\x12\x18\n" +
 	"\aresumed\x18\f \x01(\bR\aresumed\x12*\n" +
-	"\x05leaps\x18\r \x03(\v2\x14.quillmesh.View.LeapR\x05leapsJ\x04\b\x04\x10\x05J\x04\b\x06\x10\a\"4\n" +
+	"\x05leaps\x18\r \x03(\v2\x14.quillmesh.View.LeapR\x05leaps\x12%\n" +
+	"\x0etells_replaces\x18\x0e \x01(\bR\rtellsReplaces\x12\x1a\n" +
+	"\breplaces\x18\x0f \x01(\bR\breplacesJ\x04\b\x04\x10\x05J\x04\b\x06\x10\a\"4\n" +
 	"\aRefusal\x12)\n" +
 	"\x06ballot\x18\x01 \x01(\v2\x11.quillmesh.BallotR\x06ballot\"\xec\x01\n" +
 	"\aHandoff\x12&\n" +
@@ -2009,33 +2110,34 @@ func file_internal_core_pb_protocol_proto_rawDescGZIP() []byte {
 	return file_internal_core_pb_protocol_proto_rawDescData
 }
 
-var file_internal_core_pb_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_internal_core_pb_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_core_pb_protocol_proto_goTypes = []any{
 	(*Ballot)(nil),                   // 0: quillmesh.Ballot
 	(*Registration)(nil),             // 1: quillmesh.Registration
 	(*Voters)(nil),                   // 2: quillmesh.Voters
 	(*HardState)(nil),                // 3: quillmesh.HardState
 	(*ViewState)(nil),                // 4: quillmesh.ViewState
-	(*View)(nil),                     // 5: quillmesh.View
-	(*Proposal)(nil),                 // 6: quillmesh.Proposal
-	(*Votes)(nil),                    // 7: quillmesh.Votes
-	(*Promises)(nil),                 // 8: quillmesh.Promises
-	(*Refusal)(nil),                  // 9: quillmesh.Refusal
-	(*Handoff)(nil),                  // 10: quillmesh.Handoff
-	(*Fetch)(nil),                    // 11: quillmesh.Fetch
-	(*UpdateExtension)(nil),          // 12: quillmesh.UpdateExtension
-	(*Speculative)(nil),              // 13: quillmesh.Speculative
-	(*Status)(nil),                   // 14: quillmesh.Status
-	(*HardState_Owed)(nil),           // 15: quillmesh.HardState.Owed
-	(*HardState_Sighting)(nil),       // 16: quillmesh.HardState.Sighting
-	(*ViewState_Restart)(nil),        // 17: quillmesh.ViewState.Restart
-	(*ViewState_LastHeard)(nil),      // 18: quillmesh.ViewState.LastHeard
-	(*ViewState_LastHeard_Vote)(nil), // 19: quillmesh.ViewState.LastHeard.Vote
-	(*View_NoOp)(nil),                // 20: quillmesh.View.NoOp
-	(*View_Fork)(nil),                // 21: quillmesh.View.Fork
-	(*View_Leap)(nil),                // 22: quillmesh.View.Leap
-	(*Proposal_Fingerprint)(nil),     // 23: quillmesh.Proposal.Fingerprint
-	(*Promises_Promise)(nil),         // 24: quillmesh.Promises.Promise
+	(*Latest)(nil),                   // 5: quillmesh.Latest
+	(*View)(nil),                     // 6: quillmesh.View
+	(*Proposal)(nil),                 // 7: quillmesh.Proposal
+	(*Votes)(nil),                    // 8: quillmesh.Votes
+	(*Promises)(nil),                 // 9: quillmesh.Promises
+	(*Refusal)(nil),                  // 10: quillmesh.Refusal
+	(*Handoff)(nil),                  // 11: quillmesh.Handoff
+	(*Fetch)(nil),                    // 12: quillmesh.Fetch
+	(*UpdateExtension)(nil),          // 13: quillmesh.UpdateExtension
+	(*Speculative)(nil),              // 14: quillmesh.Speculative
+	(*Status)(nil),                   // 15: quillmesh.Status
+	(*HardState_Owed)(nil),           // 16: quillmesh.HardState.Owed
+	(*HardState_Sighting)(nil),       // 17: quillmesh.HardState.Sighting
+	(*ViewState_Restart)(nil),        // 18: quillmesh.ViewState.Restart
+	(*ViewState_LastHeard)(nil),      // 19: quillmesh.ViewState.LastHeard
+	(*ViewState_LastHeard_Vote)(nil), // 20: quillmesh.ViewState.LastHeard.Vote
+	(*View_NoOp)(nil),                // 21: quillmesh.View.NoOp
+	(*View_Fork)(nil),                // 22: quillmesh.View.Fork
+	(*View_Leap)(nil),                // 23: quillmesh.View.Leap
+	(*Proposal_Fingerprint)(nil),     // 24: quillmesh.Proposal.Fingerprint
+	(*Promises_Promise)(nil),         // 25: quillmesh.Promises.Promise
 }
 var file_internal_core_pb_protocol_proto_depIdxs = []int32{
 	0,  // 0: quillmesh.Registration.since:type_name -> quillmesh.Ballot
@@ -2045,54 +2147,55 @@ var file_internal_core_pb_protocol_proto_depIdxs = []int32{
 	1,  // 4: quillmesh.HardState.registrations:type_name -> quillmesh.Registration
 	2,  // 5: quillmesh.HardState.voters:type_name -> quillmesh.Voters
 	0,  // 6: quillmesh.HardState.rejoined:type_name -> quillmesh.Ballot
-	15, // 7: quillmesh.HardState.owed:type_name -> quillmesh.HardState.Owed
-	15, // 8: quillmesh.HardState.forgotten:type_name -> quillmesh.HardState.Owed
-	16, // 9: quillmesh.HardState.sightings:type_name -> quillmesh.HardState.Sighting
+	16, // 7: quillmesh.HardState.owed:type_name -> quillmesh.HardState.Owed
+	16, // 8: quillmesh.HardState.forgotten:type_name -> quillmesh.HardState.Owed
+	17, // 9: quillmesh.HardState.sightings:type_name -> quillmesh.HardState.Sighting
 	3,  // 10: quillmesh.ViewState.hard_state:type_name -> quillmesh.HardState
 	0,  // 11: quillmesh.ViewState.view:type_name -> quillmesh.Ballot
 	0,  // 12: quillmesh.ViewState.installed:type_name -> quillmesh.Ballot
-	17, // 13: quillmesh.ViewState.restart:type_name -> quillmesh.ViewState.Restart
-	18, // 14: quillmesh.ViewState.last_heard:type_name -> quillmesh.ViewState.LastHeard
-	0,  // 15: quillmesh.View.ballot:type_name -> quillmesh.Ballot
-	0,  // 16: quillmesh.View.base:type_name -> quillmesh.Ballot
-	0,  // 17: quillmesh.View.override:type_name -> quillmesh.Ballot
-	20, // 18: quillmesh.View.no_ops:type_name -> quillmesh.View.NoOp
-	21, // 19: quillmesh.View.forks:type_name -> quillmesh.View.Fork
-	22, // 20: quillmesh.View.leaps:type_name -> quillmesh.View.Leap
-	0,  // 21: quillmesh.Proposal.ballot:type_name -> quillmesh.Ballot
-	23, // 22: quillmesh.Proposal.fingerprints:type_name -> quillmesh.Proposal.Fingerprint
-	1,  // 23: quillmesh.Proposal.registrations:type_name -> quillmesh.Registration
-	2,  // 24: quillmesh.Proposal.voters:type_name -> quillmesh.Voters
-	0,  // 25: quillmesh.Votes.view:type_name -> quillmesh.Ballot
-	0,  // 26: quillmesh.Votes.skipped:type_name -> quillmesh.Ballot
-	6,  // 27: quillmesh.Promises.proposal:type_name -> quillmesh.Proposal
-	24, // 28: quillmesh.Promises.promises:type_name -> quillmesh.Promises.Promise
-	0,  // 29: quillmesh.Refusal.ballot:type_name -> quillmesh.Ballot
-	7,  // 30: quillmesh.Handoff.votes:type_name -> quillmesh.Votes
-	4,  // 31: quillmesh.Handoff.state:type_name -> quillmesh.ViewState
-	5,  // 32: quillmesh.Handoff.view:type_name -> quillmesh.View
-	0,  // 33: quillmesh.Fetch.view:type_name -> quillmesh.Ballot
-	5,  // 34: quillmesh.UpdateExtension.view:type_name -> quillmesh.View
-	0,  // 35: quillmesh.Speculative.ballot:type_name -> quillmesh.Ballot
-	0,  // 36: quillmesh.Speculative.base:type_name -> quillmesh.Ballot
-	4,  // 37: quillmesh.Status.state:type_name -> quillmesh.ViewState
-	0,  // 38: quillmesh.HardState.Owed.view:type_name -> quillmesh.Ballot
-	0,  // 39: quillmesh.HardState.Sighting.view:type_name -> quillmesh.Ballot
-	19, // 40: quillmesh.ViewState.LastHeard.votes:type_name -> quillmesh.ViewState.LastHeard.Vote
-	0,  // 41: quillmesh.View.Fork.base:type_name -> quillmesh.Ballot
-	0,  // 42: quillmesh.View.Leap.from:type_name -> quillmesh.Ballot
-	0,  // 43: quillmesh.View.Leap.to:type_name -> quillmesh.Ballot
-	0,  // 44: quillmesh.Proposal.Fingerprint.promised:type_name -> quillmesh.Ballot
-	0,  // 45: quillmesh.Proposal.Fingerprint.installed:type_name -> quillmesh.Ballot
-	0,  // 46: quillmesh.Proposal.Fingerprint.voters:type_name -> quillmesh.Ballot
-	0,  // 47: quillmesh.Promises.Promise.view:type_name -> quillmesh.Ballot
-	7,  // 48: quillmesh.Promises.Promise.votes:type_name -> quillmesh.Votes
-	22, // 49: quillmesh.Promises.Promise.leaps:type_name -> quillmesh.View.Leap
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	18, // 13: quillmesh.ViewState.restart:type_name -> quillmesh.ViewState.Restart
+	19, // 14: quillmesh.ViewState.last_heard:type_name -> quillmesh.ViewState.LastHeard
+	5,  // 15: quillmesh.ViewState.latest:type_name -> quillmesh.Latest
+	0,  // 16: quillmesh.View.ballot:type_name -> quillmesh.Ballot
+	0,  // 17: quillmesh.View.base:type_name -> quillmesh.Ballot
+	0,  // 18: quillmesh.View.override:type_name -> quillmesh.Ballot
+	21, // 19: quillmesh.View.no_ops:type_name -> quillmesh.View.NoOp
+	22, // 20: quillmesh.View.forks:type_name -> quillmesh.View.Fork
+	23, // 21: quillmesh.View.leaps:type_name -> quillmesh.View.Leap
+	0,  // 22: quillmesh.Proposal.ballot:type_name -> quillmesh.Ballot
+	24, // 23: quillmesh.Proposal.fingerprints:type_name -> quillmesh.Proposal.Fingerprint
+	1,  // 24: quillmesh.Proposal.registrations:type_name -> quillmesh.Registration
+	2,  // 25: quillmesh.Proposal.voters:type_name -> quillmesh.Voters
+	0,  // 26: quillmesh.Votes.view:type_name -> quillmesh.Ballot
+	0,  // 27: quillmesh.Votes.skipped:type_name -> quillmesh.Ballot
+	7,  // 28: quillmesh.Promises.proposal:type_name -> quillmesh.Proposal
+	25, // 29: quillmesh.Promises.promises:type_name -> quillmesh.Promises.Promise
+	0,  // 30: quillmesh.Refusal.ballot:type_name -> quillmesh.Ballot
+	8,  // 31: quillmesh.Handoff.votes:type_name -> quillmesh.Votes
+	4,  // 32: quillmesh.Handoff.state:type_name -> quillmesh.ViewState
+	6,  // 33: quillmesh.Handoff.view:type_name -> quillmesh.View
+	0,  // 34: quillmesh.Fetch.view:type_name -> quillmesh.Ballot
+	6,  // 35: quillmesh.UpdateExtension.view:type_name -> quillmesh.View
+	0,  // 36: quillmesh.Speculative.ballot:type_name -> quillmesh.Ballot
+	0,  // 37: quillmesh.Speculative.base:type_name -> quillmesh.Ballot
+	4,  // 38: quillmesh.Status.state:type_name -> quillmesh.ViewState
+	0,  // 39: quillmesh.HardState.Owed.view:type_name -> quillmesh.Ballot
+	0,  // 40: quillmesh.HardState.Sighting.view:type_name -> quillmesh.Ballot
+	20, // 41: quillmesh.ViewState.LastHeard.votes:type_name -> quillmesh.ViewState.LastHeard.Vote
+	0,  // 42: quillmesh.View.Fork.base:type_name -> quillmesh.Ballot
+	0,  // 43: quillmesh.View.Leap.from:type_name -> quillmesh.Ballot
+	0,  // 44: quillmesh.View.Leap.to:type_name -> quillmesh.Ballot
+	0,  // 45: quillmesh.Proposal.Fingerprint.promised:type_name -> quillmesh.Ballot
+	0,  // 46: quillmesh.Proposal.Fingerprint.installed:type_name -> quillmesh.Ballot
+	0,  // 47: quillmesh.Proposal.Fingerprint.voters:type_name -> quillmesh.Ballot
+	0,  // 48: quillmesh.Promises.Promise.view:type_name -> quillmesh.Ballot
+	8,  // 49: quillmesh.Promises.Promise.votes:type_name -> quillmesh.Votes
+	23, // 50: quillmesh.Promises.Promise.leaps:type_name -> quillmesh.View.Leap
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_pb_protocol_proto_init() }
@@ -2106,7 +2209,7 @@ func file_internal_core_pb_protocol_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_pb_protocol_proto_rawDesc), len(file_internal_core_pb_protocol_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -81,9 +81,9 @@ type Condition struct {
 	Counters
 }
 
-// LacksGoodDisks reports whether it waits because at least two sites are on blank or old disks.
+// LacksGoodDisks reports whether it waits because at least two sites are on blank, old or superseded disks.
 func (c *Condition) LacksGoodDisks() bool {
-	return c.Waiting == view.ErrLostDisks.Error() || c.Waiting == view.ErrFounded.Error()
+	return c.Waiting == view.ErrLostDisks.Error() || c.Waiting == view.ErrFounded.Error() || c.Waiting == view.ErrSuperseded.Error()
 }
 
 // AppliedTo counts the edits that have been applied to a document, merged or not. It is zero for one that has been idle for a while.

@@ -33,7 +33,7 @@ func (c *change) isFor(ballot Ballot) bool {
 
 // ShouldPromise reports whether to accept an invitation. If so the caller calls Promise. Either way it then calls Receive.
 func (m *Machine) ShouldPromise(from mesh.Site, p *Proposal) bool {
-	if m.learner || !p.Members.Has(from) || m.change.isFor(p.Ballot) || m.wouldJoinSecondCluster(from, p) || m.mayLackAttesters(p) {
+	if m.learner || !p.Members.Has(from) || m.change.isFor(p.Ballot) || m.wouldJoinSecondCluster(from, p) || m.mayLackAttesters(p) || m.staysBelowLatest(p) {
 		return false
 	}
 	return !m.leavesOutWelcomeMember(p) && m.state.mayPromise(m.config.Site, p)
@@ -50,6 +50,7 @@ func (m *Machine) Promise(p *Proposal, working bool) {
 	}
 	witnesses := m.Witnesses() & p.comingFrom(m.current.Ballot)
 	leaps := withLeaps(m.change.leaps, m.leapTo(p)...)
+	replaces := m.replacesItsSitesLast()
 	m.state.promise(p)
 
 	var continues mesh.SiteSet
@@ -61,6 +62,7 @@ func (m *Machine) Promise(p *Proposal, working bool) {
 	own.Backs, own.AllBacked, own.Backed = true, m.current.AllBack, logs.Backed()
 	own.Votes.Continues = continues
 	own.TellsResumed, own.Resumed, own.Leaps = true, m.state.Resumed != 0, leaps
+	own.TellsReplaces, own.Replaces = true, replaces
 
 	promises, last := &Promises{Proposal: p}, m.change
 	m.change = change{

@@ -114,6 +114,7 @@ func (s *State) Proto() *pb.ViewState {
 		HardState: s.HardState.Proto(), Incarnation: s.Incarnation, StartedMilliseconds: s.StartedMS, View: s.View.Proto(), Disks: s.Disks[:],
 		Installed: s.Installed.Proto(), Successor: s.Successor, MayFound: s.MayFound, Timeline: uint32(s.Timeline),
 		Restart: restartProto(s.Found), LastHeard: s.LastHeard.proto(), Resumed: s.Resumed, Location: s.Location.proto(),
+		Latest: &pb.Latest{Round: s.Latest.Round, Timeline: uint32(s.Latest.Timeline)}, BranchOf: uint32(s.BranchOf),
 	}
 }
 
@@ -149,6 +150,7 @@ func (d *decoder) state(m *pb.ViewState) State {
 		Disks: disksOf(m.GetDisks()), Installed: ballotOf(m.GetInstalled()), Successor: m.GetSuccessor(), MayFound: m.GetMayFound(),
 		Timeline: Timeline(m.GetTimeline()), LastHeard: d.lastHeard(m.GetLastHeard()),
 		Found: pb.Vector(m.GetRestart().GetFound()), Resumed: m.GetResumed(), Location: locationOf(m.GetLocation()),
+		Latest: Latest{m.GetLatest().GetRound(), Timeline(m.GetLatest().GetTimeline())}, BranchOf: Timeline(m.GetBranchOf()),
 	}
 }
 
@@ -183,7 +185,7 @@ func (v View) Proto() *pb.View {
 		m.NoOps = append(m.NoOps, &pb.View_NoOp{Site: uint32(dot.Site), Seq: dot.Seq})
 	}
 	for _, fork := range v.Forks {
-		m.Forks = append(m.Forks, &pb.View_Fork{From: uint32(fork.From), Base: fork.Base.Proto(), Kept: pb.Numbers(fork.Kept)})
+		m.Forks = append(m.Forks, &pb.View_Fork{From: uint32(fork.From), Base: fork.Base.Proto(), Kept: pb.Numbers(fork.Kept), IsBranch: fork.IsBranch})
 	}
 	return m
 }
@@ -199,7 +201,7 @@ func (d *decoder) view(m *pb.View) View {
 		v.NoOps = append(v.NoOps, shardlog.Dot{Site: d.Site(noOp.GetSite()), Seq: noOp.GetSeq()})
 	}
 	for _, fork := range m.GetForks() {
-		v.Forks = append(v.Forks, Fork{Timeline(fork.GetFrom()), ballotOf(fork.GetBase()), pb.Vector(fork.GetKept())})
+		v.Forks = append(v.Forks, Fork{Timeline(fork.GetFrom()), ballotOf(fork.GetBase()), pb.Vector(fork.GetKept()), fork.GetIsBranch()})
 	}
 	return v
 }
@@ -266,6 +268,7 @@ func (p *Promises) Write(w *wire.Writer) {
 			Votes: promise.Votes.proto(), Known: pb.Numbers(promise.Known),
 			Backs: promise.Backs, AllBacked: promise.AllBacked, Backed: pb.Numbers(promise.Backed),
 			TellsResumed: promise.TellsResumed, Resumed: promise.Resumed, Leaps: leapsProto(promise.Leaps),
+			TellsReplaces: promise.TellsReplaces, Replaces: promise.Replaces,
 		})
 	}
 	pb.Write(w, m)
@@ -282,6 +285,7 @@ func ReadPromises(r *wire.Reader) Promises {
 			Votes: d.votes(promise.GetVotes()), Known: pb.Vector(promise.GetKnown()),
 			Backs: promise.GetBacks(), AllBacked: promise.GetAllBacked(), Backed: pb.Vector(promise.GetBacked()),
 			TellsResumed: promise.GetTellsResumed(), Resumed: promise.GetResumed(), Leaps: leapsOf(promise.GetLeaps()),
+			TellsReplaces: promise.GetTellsReplaces(), Replaces: promise.GetReplaces(),
 		})
 	}
 	if d.Err() != nil || p.From&^p.Proposal.Members != 0 {

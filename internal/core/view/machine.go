@@ -122,7 +122,7 @@ func NewMachine(config Config, hard HardState) *Machine {
 	}
 	m.synced = m.state
 	if hard.Disk == 0 {
-		m.state.Disk, m.state.StandsIn = config.Random(), config.Arrival == TakesOver
+		m.state.Disk, m.state.StandsIn = config.Random(), config.Arrival == ReplacesSite || config.Arrival == TakesOver
 		m.save(nil)
 	} else if hard.Whole && config.Arrival == MayBeOld {
 		m.state.MarkOld()
@@ -273,7 +273,7 @@ func (m *Machine) OthersLostTheirDisks() bool {
 // Shown is the State that probes are told: as it is on disk, with what never goes there and promises nothing.
 func (m *Machine) Shown() State {
 	state := m.withWhatItKnows(m.synced)
-	state.MayFound, state.StartedMS = m.state.MayFound, m.state.StartedMS
+	state.MayFound, state.StartedMS, state.Latest = m.state.MayFound, m.state.StartedMS, m.state.Latest
 	if m.learner {
 		// Nobody proposes a view with a replica that names no disk.
 		// That would register the learner, and so fence the incarnation that it is about to become.

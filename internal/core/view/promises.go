@@ -42,6 +42,9 @@ type Promise struct {
 	Resumed      bool // on a seal, since it last installed a view
 	TellsResumed bool // its build reads and sets Resumed, which those before 0.4 do not
 
+	Replaces      bool // another process or disk of its site, with no attesters
+	TellsReplaces bool // its build reads and sets Replaces, which those before 0.5 do not
+
 	Leaps []Leap // since it last installed a view, as far as this process knows
 }
 
@@ -111,8 +114,8 @@ func (p *Promises) next(base *View, start mesh.Vector) View {
 		next.Disks[s] = proposal.Registrations[s].Disk
 		next.Leaps = withLeaps(next.Leaps, p.Of[s].Leaps...)
 	}
-	if proposal.beginsTimeline() || p.mayForgetAView() {
-		next.forkFrom(base, Timeline(proposal.digest()))
+	if mayWindBack := proposal.beginsTimeline() || p.mayForgetAView(); mayWindBack || p.replacesAVoter() {
+		next.forkFrom(base, Timeline(proposal.digest()), !mayWindBack)
 	}
 	if proposal.Override {
 		next.Override, next.OverrideStart = proposal.Ballot, next.Start

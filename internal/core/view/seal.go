@@ -101,7 +101,7 @@ func (m *Machine) outlived(s *Seal) bool {
 	sealed.resume(s)
 	for site := range m.config.Health.Heard().All() {
 		theirs := &m.others[site].state
-		if sealed.replaced(m.config.Site, theirs) || !theirs.View.IsZero() && theirs.Timeline != s.Timeline {
+		if sealed.replaced(m.config.Site, theirs) || !theirs.View.IsZero() && !theirs.SharesTrunk(&sealed) {
 			return true
 		}
 	}

@@ -85,7 +85,7 @@ type Survivor struct {
 type OverrideCost struct {
 	// Covering have every acknowledged edit between them, so nothing is lost.
 	Covering mesh.SiteSet
-	// Unproven have too, unless one is on an old disk or has been replaced.
+	// Unproven have too, unless one is on an old disk, has been replaced, or was left out by an earlier override.
 	Unproven mesh.SiteSet
 	// Lacking are two or more sites that are silent, or lack something. Edits that only they had are lost.
 	Lacking mesh.SiteSet
@@ -94,8 +94,9 @@ type OverrideCost struct {
 // CostOfOverride judges a shard by its survivors, which are nil for the silent sites.
 //
 // An edit is acknowledged on two sites' votes. So any two sites that have forgotten nothing have them all,
-// and so has one of two voters, for as long as it has promised no other view.
-func CostOfOverride(survivors [mesh.Sites]*Survivor) OverrideCost {
+// and so has one of two voters, for as long as it has promised no other view, and no override has left it out.
+// An override takes both other sites, so the disk of either would show that, as does the asking node's record of forks.
+func CostOfOverride(survivors [mesh.Sites]*Survivor, latest Latest) OverrideCost {
 	var r request
 	for site, s := range survivors {
 		if s != nil {
@@ -103,7 +104,7 @@ func CostOfOverride(survivors [mesh.Sites]*Survivor) OverrideCost {
 		}
 	}
 	p := r.merged()
-	var current, unproven, soleVoter mesh.SiteSet
+	var current, unproven, soleVoter, remembering mesh.SiteSet
 	for site := range r.members.All() {
 		s, standing := survivors[site], p.standing(site, &r)
 		switch {
@@ -113,6 +114,9 @@ func CostOfOverride(survivors [mesh.Sites]*Survivor) OverrideCost {
 		default:
 			current = current.With(site)
 		}
+		if standing >= Unproven && s.State.Whole && !s.State.Old {
+			remembering = remembering.With(site)
+		}
 		if s.Progress.Retired && s.State.active() && s.State.View == r.newest().View {
 			soleVoter = soleVoter.With(site)
 		}
@@ -121,13 +125,18 @@ func CostOfOverride(survivors [mesh.Sites]*Survivor) OverrideCost {
 	for site := range current.All() {
 		hasNewest = hasNewest || r.states[site].View == r.newest().View
 	}
+	isSuperseded := latest.Join(r.latest()).Supersedes(r.newest())
 	switch usable := current | unproven; {
-	case current&soleVoter != 0:
+	case isSuperseded && usable.Len() >= 2:
+		return OverrideCost{Lacking: mesh.Everyone}
+	case isSuperseded:
+		return OverrideCost{Lacking: mesh.Everyone &^ usable}
+	case current&soleVoter != 0 && remembering.Len() >= 2:
 		return OverrideCost{Covering: current & soleVoter}
 	case current.Len() >= 2 && hasNewest:
 		return OverrideCost{Covering: current}
-	case unproven&soleVoter != 0:
-		return OverrideCost{Unproven: unproven & soleVoter}
+	case usable&soleVoter != 0:
+		return OverrideCost{Unproven: usable & soleVoter}
 	case usable.Len() >= 2 && unproven != 0:
 		return OverrideCost{Unproven: unproven}
 	case usable.Len() >= 2:

@@ -10,7 +10,7 @@ import (
 // and after a fork both histories use the same places for different entries.
 
 // Timeline names a stretch of history. A new one begins wherever committed entries may have been lost:
-// at an override, and when two sites start afresh, since both their disks may be old copies. See also mayForgetAView.
+// at an override, and when two sites start afresh, since both their disks may be old copies. See also mayForgetAView and replacesAVoter.
 type Timeline uint32
 
 func (p *Proposal) beginsTimeline() bool { return p.Override || p.comingFrom(Ballot{}).Len() >= 2 }
@@ -35,17 +35,19 @@ type Fork struct {
 	From Timeline
 	Base Ballot      // the last view of that timeline which this history descends from
 	Kept mesh.Vector // how much of that view's logs it carried on
+
+	IsBranch bool // the next timeline is: see branches.go. An earlier build drops this.
 }
 
 // maxForks bounds a view's size, even if two sites restart together for ever.
 const maxForks = 256
 
 // forkFrom begins a timeline in v, which follows base.
-func (v *View) forkFrom(base *View, timeline Timeline) {
+func (v *View) forkFrom(base *View, timeline Timeline, isBranch bool) {
 	v.Timeline = timeline
 	if !base.Ballot.IsZero() {
 		latest := base.Forks[max(0, len(base.Forks)+1-maxForks):]
-		v.Forks = slices.Concat(latest, []Fork{{base.Timeline, base.Ballot, v.Start}})
+		v.Forks = slices.Concat(latest, []Fork{{base.Timeline, base.Ballot, v.Start, isBranch}})
 	}
 }
 
@@ -94,7 +96,7 @@ func (v *View) sharedWith(later *View) mesh.Vector {
 		return shared.Meet(theirs.Kept)
 	}
 	// The later view does not descend from v, and so has nothing that was written in it. Find the last timeline that both were on.
-	for _, ours := range slices.Backward(append(slices.Clip(v.Forks), Fork{v.Timeline, v.Base, v.Start})) {
+	for _, ours := range slices.Backward(append(slices.Clip(v.Forks), Fork{From: v.Timeline, Base: v.Base, Kept: v.Start})) {
 		theirs, ok := later.leaves(ours.From)
 		switch {
 		case ours.From == later.Timeline:
@@ -112,9 +114,9 @@ func (v *View) sharedWith(later *View) mesh.Vector {
 }
 
 // outvoted reports whether a restarted replica's disk is from a timeline that was given up, although its view has the highest ballot.
-// A timeline begins only with all three sites, unless by an override. So a replica that has kept running would have promised it.
+// A trunk begins only with all three sites, unless by an override. So a replica that has kept running would have promised it.
 func outvoted(restarted, a, b *State) bool {
-	if !restarted.Installed.IsZero() || a.Timeline != b.Timeline || a.Timeline == restarted.Timeline {
+	if !restarted.Installed.IsZero() || !a.SharesTrunk(b) || a.SharesTrunk(restarted) || b.SharesTrunk(restarted) {
 		return false
 	}
 	neverJoined := func(s *State) bool { return s.View.Less(restarted.View) && s.Promised.Less(restarted.View) }
@@ -134,7 +136,7 @@ func (m *Machine) Outvoted() (sites mesh.SiteSet) {
 
 // mayBeFromAnotherHistory reports whether a site's registrations may have been given up with its timeline, and so must fence nobody.
 func (m *Machine) mayBeFromAnotherHistory(site mesh.Site, state *State) bool {
-	onEarlierTimeline := !state.View.IsZero() && state.View.Less(m.current.Ballot) && state.Timeline != m.current.Timeline
+	onEarlierTimeline := !state.View.IsZero() && state.View.Less(m.current.Ballot) && !state.SharesTrunk(&m.state)
 	return state.Installed.IsZero() && onEarlierTimeline || m.Outvoted().Has(site)
 }
 
@@ -161,7 +163,7 @@ func (m *Machine) bothOthers() (first, second *otherSite) {
 // Abandons reports whether a later view has given up entries that are committed here.
 // Only an override, or two bad disks at once, can do that. The replica must never enter that view.
 func (m *Machine) Abandons(next *View) bool {
-	mayUndoErasure := m.state.HeardErased && next.Timeline != m.current.Timeline && !m.mayHaveBegunTimeline()
+	mayUndoErasure := m.state.HeardErased && !next.sharesTrunk(&m.current) && !m.mayHaveBegunTimeline()
 	return mayUndoErasure || m.dropsCommitted(next)
 }
 
@@ -181,7 +183,7 @@ func (m *Machine) NoteHeardErased() {
 	}
 }
 
-// mayHaveBegunTimeline goes by the voters, which every view change that begins one renews.
+// mayHaveBegunTimeline goes by the voters, which every view change that begins a trunk renews.
 func (m *Machine) mayHaveBegunTimeline() bool { return m.current.Ballot.Less(m.state.Voters.Since) }
 
 // mayBeCommitted is the entries here that a later view must keep. A disk does not record its last commits. So after a restart
@@ -189,7 +191,7 @@ func (m *Machine) mayHaveBegunTimeline() bool { return m.current.Ballot.Less(m.s
 func (m *Machine) mayBeCommitted(next *View) mesh.Vector {
 	own := &m.current
 	fork, left := next.leaves(own.Timeline)
-	judged := own.Timeline == next.Timeline || left && own.Ballot.Less(fork.Base)
+	judged := own.sharesTrunk(next) || left && (own.Ballot.Less(fork.Base) || fork.IsBranch && own.Ballot == fork.Base)
 	if restarted := m.state.Installed.IsZero() && m.state.DiskInstalled == own.Ballot; restarted && !judged && !m.mayHaveBegunTimeline() {
 		if !left && m.wasPassedBy(next) {
 			return own.Start.Join(m.config.Logs.Committed()) // What the view began with may have been acknowledged before it.
@@ -227,10 +229,21 @@ func (m *Machine) Abandoned() bool {
 	return askedSince && first.state.active() && second.state.active() && m.isOutvoted()
 }
 
-// gaveUp reports whether v's history has had a timeline or an override that another's has not.
+// LeftFor is the trunk of the later view, if its forks prove that it has left this replica's behind. Otherwise it is zero.
+func (m *Machine) LeftFor() Timeline {
+	if m.later == nil || m.later.sharesTrunk(&m.current) {
+		return 0
+	}
+	if _, left := m.later.leaves(m.current.trunk()); !left {
+		return 0
+	}
+	return m.later.trunk()
+}
+
+// gaveUp reports whether v's history has had a trunk or an override that another's has not.
 // If not, and they differ, it is v that may have been forgotten, and has the higher ballot only by a fast clock.
 func (v *View) gaveUp(other *View) bool {
-	return !other.Follows(other.Timeline, v.Timeline) || other.Ballot.Less(v.Override)
+	return !other.Follows(other.Timeline, v.trunk()) || other.Ballot.Less(v.Override)
 }
 
 // Diverged reports whether another site is in a later view that this replica can never enter.

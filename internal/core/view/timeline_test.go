@@ -16,7 +16,7 @@ func after(v View, round, start uint64) View {
 // restored is after, on a new timeline.
 func restored(v View, round, start uint64) View {
 	next := after(v, round, start)
-	next.forkFrom(&v, Timeline(round))
+	next.forkFrom(&v, Timeline(round), false)
 	return next
 }
 
@@ -94,7 +94,7 @@ func TestOnlyBothSitesThatPromisedAViewCanShowThatItNeverOpened(t *testing.T) {
 func TestADiskThatErasedOnHearsayEntersNoTimelineThatBeganWithoutIt(t *testing.T) {
 	k := founded(t)
 	later, forked := *k.sites[c].Current(), *k.sites[c].Current()
-	forked.forkFrom(&later, later.Timeline+1)
+	forked.forkFrom(&later, later.Timeline+1, false)
 	later.Ballot.Round++
 	forked.Ballot.Round++
 	if k.sites[c].Abandons(&forked) {

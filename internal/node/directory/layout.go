@@ -17,14 +17,14 @@ type Layout struct {
 	// HandedOverAt is when each of this site's shards last left a node that was running, as far as this process knows.
 	HandedOverAt [mesh.Shards]mesh.Instant
 
-	site   mesh.Site
-	digest uint64
+	site mesh.Site
+	digests
 	claims int // counts the changes by which this process has taken shards for itself
 }
 
 func (d *Directory) newLayout(table *placement.Table) *Layout {
 	l := &Layout{Table: *table, Encoded: table.Encode(), Mine: table.Hosted(d.site, d.Name()), site: d.site}
-	l.digest = table.Digest()
+	l.digest, l.forks = table.Digest(), table.ForksDigest()
 	for site := range mesh.Everyone.All() {
 		l.Unclaimed[site] = table.Hosted(site, "")
 		for shard := range (placement.All &^ l.Unclaimed[site]).Each() {

@@ -72,20 +72,23 @@ func newsFromProto(m *pb.News) News {
 
 // gossip rides on every ping and pong: the digest of the sender's table, and the table if the other's differs.
 type gossip struct {
-	digest uint64
-	table  *placement.Table
+	digests
+	table *placement.Table
 }
 
-func (l *Layout) gossipFor(theirs uint64) *pb.Gossip {
-	m := &pb.Gossip{Digest: l.digest}
-	if theirs != l.digest {
+// digests are those of a table's claims and of its forks. The second is zero from a build that keeps no forks.
+type digests struct{ digest, forks uint64 }
+
+func (l *Layout) gossipFor(theirs digests) *pb.Gossip {
+	m := &pb.Gossip{Digest: l.digest, ForksDigest: l.forks}
+	if theirs.digest != l.digest || theirs.forks != 0 && theirs.forks != l.forks {
 		m.Table = l.Encoded
 	}
 	return m
 }
 
 func gossipFromProto(m *pb.Gossip) (g gossip, err error) {
-	g.digest = m.GetDigest()
+	g.digests = digests{m.GetDigest(), m.GetForksDigest()}
 	if len(m.GetTable()) > 0 {
 		g.table, err = placement.Decode(m.GetTable())
 	}

@@ -10,8 +10,8 @@ import (
 )
 
 func FuzzReadNewsAndGossip(f *testing.F) {
-	layout := &Layout{digest: 1, Encoded: (&placement.Table{Founded: 1}).Encode()}
-	f.Add(encodePong(probe.Pong{}, News{Wall: time.Unix(1e9, 0), URL: "u"}, layout.gossipFor(0)))
+	layout := &Layout{digests: digests{digest: 1}, Encoded: (&placement.Table{Founded: 1}).Encode()}
+	f.Add(encodePong(probe.Pong{}, News{Wall: time.Unix(1e9, 0), URL: "u"}, layout.gossipFor(digests{})))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		decodePing(b)
 		pong, heard, _, err := decodePong(b)

@@ -34,7 +34,7 @@ type Peer struct {
 	tracker *probe.Tracker
 	pongs   pongs
 	news    News
-	digest  uint64 // of its table
+	digests // of its table
 	run     uint64
 }
 

@@ -94,7 +94,7 @@ func (d *Directory) watching() placement.Set {
 
 func (d *Directory) ping(p *Peer, layout *Layout, want, waiting placement.Set) {
 	p.mu.Lock()
-	m := &pb.Probe{Ping: p.tracker.Ping(d.env.Now(), want, waiting).Proto(), Gossip: d.shown(layout).gossipFor(p.digest)}
+	m := &pb.Probe{Ping: p.tracker.Ping(d.env.Now(), want, waiting).Proto(), Gossip: d.shown(layout).gossipFor(p.digests)}
 	p.mu.Unlock()
 	d.env.SendPing(p, pb.Encode(m))
 }
@@ -154,7 +154,7 @@ func (d *Directory) HearPing(p *Peer, message []byte) {
 	if p.repeats(pong, d.env.Now()) {
 		return
 	}
-	d.env.SendPong(p, encodePong(pong, news, d.shown(layout).gossipFor(gossip.digest)))
+	d.env.SendPong(p, encodePong(pong, news, d.shown(layout).gossipFor(gossip.digests)))
 }
 
 // A link counts as new for warmsIn, from a ping that ends a silence of coolsIn.
@@ -234,7 +234,7 @@ func (d *Directory) HearPong(p *Peer, message []byte) {
 	if interrupted && p.Site == d.site {
 		d.env.Lost(p)
 	}
-	p.news, p.digest, p.run = news, gossip.digest, pong.At.Run
+	p.news, p.digests, p.run = news, gossip.digests, pong.At.Run
 	p.foreign.Store(false)
 	p.displacedAt.Store(0)
 	p.detector.Heard(now)

@@ -35,7 +35,7 @@ func (n *neighbourly) HeardClock(mesh.Instant, mesh.Instant, mesh.Site, time.Tim
 
 func (n *neighbourly) answerAs(run uint64) {
 	pong := probe.NewBoard(run).Answer(n.neighbour.tracker.Ping(n.now, 0, 0))
-	n.directory.HearPong(n.neighbour, encodePong(pong, News{}, n.directory.Layout().gossipFor(0)))
+	n.directory.HearPong(n.neighbour, encodePong(pong, News{}, n.directory.Layout().gossipFor(digests{})))
 }
 
 // A neighbour can be back before its link or its probes are missed. Only its new run shows that calls were lost.

@@ -3,6 +3,7 @@ package directory
 import (
 	"slices"
 
+	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/core/view"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
@@ -33,4 +34,9 @@ func (d *Directory) mayHaveRival(site mesh.Site, host *Peer, pledge mesh.SiteSet
 	return slices.ContainsFunc(d.Peers(), func(p *Peer) bool {
 		return p.Site == site && p != host && (!p.Up(now) || witnesses&^p.News().HeardWhole != 0)
 	})
+}
+
+// Covers reports whether a host's word is enough for this site to go on without its last disk (rules 9 and 14).
+func (l *Layout) Covers(shard mesh.Shard, host *replica.Status) bool {
+	return host.CoversFor(l.site) && !l.Table.Forks[shard].Supersedes(&host.State)
 }

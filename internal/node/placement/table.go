@@ -2,7 +2,7 @@
 //
 // There is no vote. A node takes a shard by writing a higher claim in a table
 // that every node gossips, and the highest claim wins. Safety never rests on
-// the table: if two nodes both run a replica, the view change fences one of them.
+// the claims: if two nodes both run a replica, the view change fences one of them.
 package placement
 
 import (
@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quillmesh.dev/quillmesh/internal/core/pb"
+	"quillmesh.dev/quillmesh/internal/core/view"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
@@ -50,6 +51,8 @@ func (c Claim) beats(d Claim) bool {
 type Table struct {
 	Claims [mesh.Sites][mesh.Shards]Claim
 	Loads  [mesh.Shards]Load
+	// Forks tell a node that has no copy of a shard which history goes on.
+	Forks [mesh.Shards]view.Latest
 	// Founded holds the shards that have ever had a view. Three blank replicas of such a shard must wait.
 	Founded Set
 	// ClusterID tells this cluster from others with the same names. It is zero until the founding.
@@ -72,6 +75,16 @@ func (t *Table) Hosted(site mesh.Site, node string) (hosted Set) {
 // Give outbids every claim to a site's replica that the table knows of.
 func (t *Table) Give(site mesh.Site, shard mesh.Shard, node string) {
 	t.Claims[site][shard] = Claim{t.Claims[site][shard].Generation + 1, node}
+}
+
+// ForgetUnusedClaims is for a node that starts, whose disk has the given states. It leaves out its claims under which no replica has promised anything.
+// Perhaps nobody heard of them before the node crashed, and they would now displace hosts that work. Those that were heard come back with the gossip.
+func (t *Table) ForgetUnusedClaims(site mesh.Site, node string, states *[mesh.Shards]view.State) {
+	for shard := range (t.Hosted(site, node) & t.Founded).Each() {
+		if states[shard].Promised.IsZero() {
+			t.Claims[site][shard] = Claim{}
+		}
+	}
 }
 
 // Renew raises a claim to at least the given generation, and leaves it with its node.
@@ -108,6 +121,9 @@ func (t *Table) Merge(other *Table) {
 			t.Loads[shard] = load
 		}
 	}
+	for shard, latest := range other.Forks {
+		t.Forks[shard] = t.Forks[shard].Join(latest)
+	}
 	for site := range other.Claims {
 		for shard, claim := range other.Claims[site] {
 			if claim.beats(t.Claims[site][shard]) {
@@ -138,6 +154,16 @@ func (t *Table) Digest() uint64 {
 	return crc64.Checksum(w, digests)
 }
 
+// ForksDigest is apart from Digest, which must match that of a build that keeps no forks. It is never zero.
+func (t *Table) ForksDigest() uint64 {
+	var w wire.Writer
+	for _, latest := range t.Forks {
+		w.Uint(latest.Round)
+		w.Fixed32(uint32(latest.Timeline))
+	}
+	return crc64.Checksum(w, digests) | 1
+}
+
 // Encode is the table as it is saved and sent.
 func (t *Table) Encode() []byte {
 	m := &pb.PlacementTable{Founded: uint64(t.Founded), ClusterId: t.ClusterID}
@@ -151,6 +177,11 @@ func (t *Table) Encode() []byte {
 	for shard, load := range t.Loads {
 		if load != (Load{}) {
 			m.Loads = append(m.Loads, &pb.PlacementTable_Load{Shard: uint32(shard), Generation: load.Generation, Units: uint64(load.Units)})
+		}
+	}
+	for shard, latest := range t.Forks {
+		if latest != (view.Latest{}) {
+			m.Forks = append(m.Forks, &pb.PlacementTable_Fork{Shard: uint32(shard), Round: latest.Round, Timeline: uint32(latest.Timeline)})
 		}
 	}
 	return pb.Encode(m)
@@ -172,6 +203,9 @@ func Decode(b []byte) (*Table, error) {
 	for _, load := range m.Loads {
 		shard := check.Below(uint64(load.Shard), mesh.Shards)
 		t.Loads[shard] = Load{check.Below(load.Generation, maxGeneration), int(check.Below(load.Units, maxUnits+1))}
+	}
+	for _, fork := range m.Forks {
+		t.Forks[check.Below(uint64(fork.Shard), mesh.Shards)] = view.Latest{Round: check.Below(fork.Round, maxGeneration), Timeline: view.Timeline(fork.Timeline)}
 	}
 	return t, check.Err()
 }

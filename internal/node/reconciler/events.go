@@ -45,7 +45,7 @@ type remembered struct {
 	hosted, backfilling bool
 	members             mesh.SiteSet
 	retired             bool
-	timeline            view.Timeline // of the last view that it installed
+	timeline            view.Timeline // the trunk of the last view that it installed
 	snapshots           uint64
 	waitingSince        mesh.Instant
 	toldWait            string
@@ -101,10 +101,10 @@ func (e *eventLog) observe(shard mesh.Shard, condition *replica.Condition, now m
 		tell("in a view of %s", strings.Join(e.directory.SiteNames(status.Members), ", "))
 	}
 	if status.Installed {
-		if was.timeline != 0 && was.timeline != status.State.Timeline {
+		if was.timeline != 0 && was.timeline != status.State.Trunk() {
 			e.note(slog.LevelWarn, "two sites restarted together, or there was an override: if both were on old or empty disks, edits that only they held are lost", shard, nil)
 		}
-		was.timeline = status.State.Timeline
+		was.timeline = status.State.Trunk()
 	}
 	if status.Retired && !was.retired {
 		tell("retired %s", e.directory.SiteNames(mesh.Everyone &^ status.Members)[0])

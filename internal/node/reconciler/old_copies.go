@@ -44,7 +44,7 @@ func (r *Reconciler[R]) markOutdated(newlyUsed placement.Set, layout *directory.
 // unless it has only what a backup has.
 func (r *Reconciler[R]) discard(shard mesh.Shard, layout *directory.Layout, now mesh.Instant) {
 	slot := &r.slots[shard]
-	onAnother := layout.FullCopies(shard, now, func(theirs *replica.Status) bool { return theirs.State.Timeline != slot.stored.Timeline })
+	onAnother := layout.FullCopies(shard, now, func(theirs *replica.Status) bool { return !theirs.State.SharesTrunk(&slot.stored) })
 	slot.givenUp = slot.givenUp || onAnother != 0 && !slot.stored.DiskInstalled.IsZero() && !slot.stored.Restored
 	r.erase(shard)
 }
@@ -81,7 +81,7 @@ func (r *Reconciler[R]) mayJoin(shard mesh.Shard, host *replica.Status, layout *
 	bothAble := true
 	for site := range mesh.Everyone.Without(r.site).All() {
 		report, ok := layout.Hosts[site][shard].Report(shard, now)
-		if ok && report.CoversFor(r.site) {
+		if ok && layout.Covers(shard, &report.Status) {
 			return true
 		}
 		bothAble = bothAble && (ok && report.Sound || !ok && host.Hears.Has(site))
@@ -100,7 +100,7 @@ func (r *Reconciler[R]) isBetter(shard mesh.Shard, host *view.State, layout *dir
 		if heard = heard || ok; !ok || !theirs.Whole {
 			continue
 		}
-		mayBeGivenUp := theirs.Timeline != own.Timeline && theirs.Promised.Less(own.DiskInstalled)
+		mayBeGivenUp := !theirs.SharesTrunk(own) && theirs.Promised.Less(own.DiskInstalled)
 		if hostHasJoined := theirs.Disks[r.site] == host.Disk && own.DiskInstalled.Less(theirs.View); hostHasJoined || mayBeGivenUp {
 			return false
 		}
@@ -122,6 +122,8 @@ func (r *Reconciler[R]) arrival(shard mesh.Shard, mine bool) view.Arrival {
 	switch {
 	case r.slots[shard].mayBeOld:
 		return view.MayBeOld
+	case mine && r.planner.mover.Previous(shard) != "" && r.planner.replacesSite():
+		return view.ReplacesSite
 	case !mine || r.planner.mover.Previous(shard) != "":
 		return view.TakesOver
 	}

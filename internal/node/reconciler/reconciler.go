@@ -124,7 +124,7 @@ func (r *Reconciler[R]) Step() (load float64) {
 	r.reportFounding()
 	used := r.planner.learning() | r.directory.Layout().Mine
 	amended := r.directory.Amend(func(t *placement.Table) {
-		r.recordFoundings(t)
+		r.recordOpenViews(t)
 		r.renewClaims(t)
 		r.planner.claim(t)
 		load = r.measureLoads(t, now)
@@ -287,14 +287,14 @@ func (r *Reconciler[R]) reportFounding() {
 	}
 }
 
-// recordFoundings notes in the table the shards that this node has seen open.
-func (r *Reconciler[R]) recordFoundings(t *placement.Table) {
+// recordOpenViews notes in the table the shards that this node has seen open, and on which timelines.
+func (r *Reconciler[R]) recordOpenViews(t *placement.Table) {
 	for shard := range placement.All.Each() {
 		status, ok := r.slots[shard].status()
 		if !ok || !status.Open {
 			continue
 		}
-		t.Founded = t.Founded.With(shard)
+		t.Founded, t.Forks[shard] = t.Founded.With(shard), t.Forks[shard].With(&status.State)
 		if shard == 0 && t.ClusterID == 0 {
 			t.ClusterID = status.ClusterID
 		}

@@ -36,6 +36,7 @@ type slot[R Replica] struct {
 	current       bool
 	mayFound      bool
 	putsOffPledge bool
+	latest        view.Latest     // as the replica was last told
 	predecessor   *directory.Peer // the node whose shard this learner is copying
 
 	stored        view.State   // of the copy on the disk, while no replica runs on it
@@ -45,7 +46,8 @@ type slot[R Replica] struct {
 	blank    bool // when it last ran, its disk had never been part of a view
 	fenced   bool
 	damaged  bool
-	givenUp  bool // it holds edits that the other sites have given up, until it runs again or is set aside
+	givenUp  bool          // it holds edits that the other sites have given up, until it runs again or is set aside
+	leftFor  view.Timeline // the trunk that is proven to have given them up, if any
 	failures int
 	refills  int // among those failures, for damage
 	failedAt mesh.Instant
@@ -210,14 +212,16 @@ func (r *Reconciler[R]) othersHoldIt(shard mesh.Shard, layout *directory.Layout,
 }
 
 // othersWorkWithoutIt reports whether both other sites are active in one view, or share a timeline on which one has kept running. Two that have only restarted
-// may be the ones whose disks were given up, and they must not find this site blank. In a full restore they may: the operator has chosen their copies.
+// may be the ones whose disks were given up, and they must not find this site blank. They may if their history descends from this disk's,
+// or in a full restore, where the operator has chosen their copies.
 func (r *Reconciler[R]) othersWorkWithoutIt(shard mesh.Shard, layout *directory.Layout, now mesh.Instant) bool {
 	one := mesh.Everyone.Without(r.site).First()
 	a, heardA := layout.Hosts[one][shard].Report(shard, now)
 	b, heardB := layout.Hosts[mesh.Third(r.site, one)][shard].Report(shard, now)
 	together := a.Active && b.Active && a.View == b.View
 	isFullRestore := a.State.Restored && b.State.Restored && r.slots[shard].stored.Restored
-	awaitThisSite := a.State.Timeline == b.State.Timeline && (a.State.KeptRunning() || b.State.KeptRunning() || isFullRestore)
+	descend := r.slots[shard].leftFor != 0 && r.slots[shard].leftFor == a.State.Trunk()
+	awaitThisSite := a.State.SharesTrunk(&b.State) && (a.State.KeptRunning() || b.State.KeptRunning() || descend || isFullRestore)
 	return heardA && heardB && (together || awaitThisSite && a.State.Whole && b.State.Whole) && r.othersHoldIt(shard, layout, now)
 }
 
@@ -227,7 +231,7 @@ func (r *Reconciler[R]) open(shard mesh.Shard, mine bool) {
 	slot := &r.slots[shard]
 	slot.run = &run[R]{r.env.Open(shard, role), role}
 	slot.mayFound, slot.fenced, slot.damaged, slot.givenUp, slot.predecessor = false, false, false, false, nil
-	slot.putsOffPledge = false
+	slot.putsOffPledge, slot.latest, slot.leftFor = false, view.Latest{}, 0
 	r.copies = r.copies.With(shard)
 	r.lastCurrent[shard].Store(nil)
 	r.learners[shard].Store(slot.run)
@@ -236,6 +240,10 @@ func (r *Reconciler[R]) open(shard mesh.Shard, mine bool) {
 // instruct tells a running replica what has changed around it.
 func (r *Reconciler[R]) instruct(shard mesh.Shard, layout *directory.Layout) {
 	slot := &r.slots[shard]
+	if latest := layout.Table.Forks[shard]; latest != slot.latest {
+		slot.latest = latest
+		slot.run.replica.Do(func(r *replica.Replica) { r.SetLatest(latest) })
+	}
 	if !layout.Mine.Has(shard) {
 		slot.predecessor = layout.Neighbour(shard)
 	} else if !slot.current {
@@ -306,7 +314,8 @@ func (r *Reconciler[R]) reap(shard mesh.Shard, now mesh.Instant) {
 		slot.fenced = true
 		r.events.note(slog.LevelWarn, "another process has taken this node's place", shard, nil)
 	case errors.Is(err, replica.ErrAbandoned):
-		slot.givenUp = true
+		abandoned, _ := errors.AsType[replica.AbandonedError](err)
+		slot.givenUp, slot.leftFor = true, abandoned.LeftFor
 		r.events.note(slog.LevelError, "data on disk is from another history: it will be set aside, once the other sites are seen to work without it", shard, err)
 	case errors.Is(err, replica.ErrDamaged):
 		slot.damaged = true

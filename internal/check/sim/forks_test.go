@@ -1,0 +1,148 @@
+package sim
+
+import (
+	"io"
+	"slices"
+	"testing"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/core/replica"
+	"quillmesh.dev/quillmesh/internal/core/view"
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// override gives the operator's command at every node of a site.
+func (g *groups) override(at, gone mesh.Site) {
+	for _, m := range g.at(at) {
+		for shard := range m.node.directory.Layout().Mine.Each() {
+			if h := m.node.replicas.Current(shard); h != nil {
+				h.Do(func(r *replica.Replica) { r.Override(gone) })
+			}
+		}
+	}
+	g.run(3 * time.Second)
+	g.expectEditsAt(at, "after the override")
+}
+
+// leaveOutARunningSite has A and C retire B. A is then cut off as B returns, and an override that loses nothing leaves it out.
+func (g *groups) leaveOutARunningSite() {
+	g.retireSite(1)
+	g.editFor(time.Second)
+	g.block(g.at(0), slices.Concat(g.at(1), g.at(2)), true, 1)
+	g.editFor(time.Second)
+	g.startTheStopped()
+	g.run(5 * time.Second)
+	g.leftOut = mesh.SiteSetOf(0)
+	g.override(2, 0)
+	g.run(time.Second)
+}
+
+func (g *groups) stopAll(machines ...*machine) {
+	for _, m := range machines {
+		if m.node != nil {
+			g.stop(m)
+		}
+	}
+}
+
+func (g *groups) healEverything() {
+	clear(g.blocked)
+	g.startTheStopped()
+}
+
+// A's links mend while B is down, and a node of C has just failed. Its neighbour has no copy of those shards.
+func TestNoShardIsTakenOverOnTheWordOfASiteThatAnOverrideLeftOut(t *testing.T) {
+	t.Parallel()
+	g := newGroups(1, nil)
+	faults := func() {
+		g.stopAll(g.at(1)...)
+		g.run(3 * time.Second)
+		shard := mesh.ShardOf(g.setup.Docs[0])
+		g.stop(g.hostAt(2, shard))
+		clear(g.blocked)
+		g.editFor(10 * time.Second)
+		for _, m := range g.at(2) {
+			if m.node != nil && m.node.directory.Layout().Mine.Has(shard) {
+				g.failf("forked: %v has taken shard %d over on A's word", m, shard)
+			}
+		}
+	}
+	if err := g.play(1, g.settle, g.leaveOutARunningSite, faults, g.healEverything, g.settle, g.auditGroups); err != nil {
+		t.Error(err)
+	}
+}
+
+// B and C are down when A's links mend, and the operator starts B on empty disks. C's have edits that A lacks.
+func TestAnOverrideIsNotCalledFreeOnTheWordOfASiteThatAnEarlierOneLeftOut(t *testing.T) {
+	t.Parallel()
+	g := newGroups(1, nil)
+	faults := func() {
+		g.stopAll(g.at(2)...)
+		g.loseDisks(g.at(1)...)
+		g.run(10 * time.Second) // until nothing that the stopped have sent is repeated
+		clear(g.blocked)
+		for _, m := range g.at(1) {
+			g.start(m)
+		}
+		g.run(6 * time.Second)
+		for _, m := range g.at(0) {
+			layout := m.node.directory.Layout()
+			for shard := range layout.Mine.Each() {
+				if cost := view.CostOfOverride(m.node.directory.Survivors(shard, layout, true), layout.Table.Forks[shard]); cost.Covering != 0 {
+					g.failf("dear: %v calls an override of shard %d free", m, shard)
+				}
+			}
+		}
+	}
+	if err := g.play(1, g.settle, g.leaveOutARunningSite, faults); err != nil {
+		t.Error(err)
+	}
+}
+
+// A's disks hold entries that it logged while it was cut off. No site has kept running when they return.
+func TestDisksThatAnOverrideLeftOutAreSetAsideThoughAllSitesBootTogether(t *testing.T) {
+	t.Parallel()
+	g := newGroups(1, nil)
+	faults := func() {
+		g.reboot(g.machines...)
+		clear(g.blocked)
+	}
+	if err := g.play(1, g.settle, g.leaveOutARunningSite, faults, g.settle, g.auditGroups); err != nil {
+		t.Error(err)
+	}
+}
+
+// After the override, nodes and whole sites stop, start and are cut off in any order. No disk is lost, so no edit may be, and no operator is needed.
+func TestASiteThatAnOverrideLeftOutMayReturnAtAnyTime(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, max(*groupSeeds/4, 2), func(seed uint64, trace io.Writer) error {
+		g := newGroups(seed, trace)
+		faults := func() {
+			for range 3 + g.rand.IntN(5) {
+				g.drawLastingFault()
+				g.editFor(pick(g.World, 0, g.upTo(time.Second), g.upTo(6*time.Second)))
+			}
+		}
+		return g.play(seed, g.settle, g.leaveOutARunningSite, faults, g.healEverything, g.settle, g.auditGroups)
+	})
+}
+
+// drawLastingFault begins or ends one that does not end by itself.
+func (g *groups) drawLastingFault() {
+	some := pick(g.World, g.at(g.anySite()), []*machine{g.anyMachine()})
+	switch g.rand.IntN(6) {
+	case 0, 1, 2:
+		g.tracef("%v stop", some)
+		g.stopAll(some...)
+	case 3:
+		g.tracef("%v start", some)
+		for _, m := range some {
+			if m.node == nil {
+				g.start(m)
+			}
+		}
+	default:
+		g.tracef("the links mend")
+		clear(g.blocked)
+	}
+}
