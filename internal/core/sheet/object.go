@@ -129,7 +129,14 @@ type pinIndex struct {
 	pins    []text.PlacedPin
 	byName  map[uint64]int // by its hash, which is several times quicker for a whole document's
 	isWhole bool
+
+	last     int // the offset at which pins were last read or added
+	searches int // around such an offset
 }
+
+// An object that a plan has just placed, or the rival place of one in the range that is being read, is nearly always close by.
+// So the first few pins that are not known are sought within so many characters, before all the pins are read.
+const nearbyChars, mostNearbySearches = 8 << 10, 8
 
 func (n pinName) hash() uint64 { return n.token ^ xxhash.Sum64String(string(n.id)) }
 
@@ -139,6 +146,7 @@ func (s *Sheet) readPins(from, to int) []text.PlacedPin {
 		s.readAllPins()
 		return s.pins.pins
 	}
+	s.pins.last = (from + to) / 2
 	pins := slices.Collect(s.source.Pins(from, to))
 	for _, pin := range pins {
 		if s.pins.byName == nil {
@@ -157,7 +165,7 @@ func (s *Sheet) readAllPins() {
 		return
 	}
 	all := Collect(s.source.Pins(0, s.Len()))
-	s.pins = pinIndex{all, make(map[uint64]int, len(all)), true}
+	s.pins = pinIndex{pins: all, byName: make(map[uint64]int, len(all)), isWhole: true}
 	for i, pin := range all {
 		s.pins.byName[decodePinName(pin.Data).hash()] = i
 	}
@@ -165,6 +173,11 @@ func (s *Sheet) readAllPins() {
 
 func (s *Sheet) findPin(name pinName) (pin text.PlacedPin, found bool) {
 	i, found := s.pins.byName[name.hash()]
+	if last := s.pins.last; !found && !s.pins.isWhole && s.pins.searches < mostNearbySearches {
+		s.pins.searches++
+		s.readPins(max(0, last-nearbyChars), min(s.Len(), last+nearbyChars))
+		i, found = s.pins.byName[name.hash()]
+	}
 	if !found {
 		s.readAllPins()
 		i, found = s.pins.byName[name.hash()]

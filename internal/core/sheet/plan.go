@@ -88,7 +88,7 @@ func (p *Plan) Replace(from, to int, s Slice) {
 	}
 	p.draft.pieces.insert(rest, utf8.RuneCountInString(rest), "")
 	p.countUses(from, end, 1)
-	p.pins = pinIndex{}
+	p.pins = pinIndex{last: from}
 	for _, o := range s.Objects {
 		if o.At += from; p.State(o.ID) != Firm {
 			p.SetPlace(o.ID, o.Place)
@@ -142,11 +142,12 @@ func (p *Plan) SetPlace(id ID, place Place) {
 		if place.At == 0 {
 			place.Side = text.Right
 		}
+		p.pins.last = place.At
 		value.order, value.token = place.Order, p.newToken()
 		p.draft.addPin(text.Pin{At: place.At, Side: place.Side, Kind: PinKind, Data: pinName{id, value.token}.encode()})
 	}
 	p.draft.write(placePrefix+string(id), value.encode())
-	p.pins = pinIndex{}
+	p.pins = pinIndex{last: p.pins.last}
 }
 
 // State is that of Place. It need not search the plan, since Replace writes the place of every object whose character it deletes.
