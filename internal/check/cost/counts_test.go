@@ -17,12 +17,13 @@ import (
 	"strings"
 	"testing"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/tools/cover"
 )
 
 var (
 	record = flag.Bool("record", false, "write the counts to testdata")
-	play   = flag.Int("play", -1, "only make so many edits after the warm-up, for a parent that counts the statements")
+	play   = flag.Int("play", -1, "only play so many stages after the warm-up, for a parent that counts the statements")
 )
 
 // counts are by name: "allocations", "syncs" and so on.
@@ -64,7 +65,7 @@ func compare(t *testing.T, subject string, now counts) {
 	for name, count := range now {
 		now[name] = math.Round(count*1000) / 1000
 	}
-	t.Log(now)
+	t.Log(subject, now)
 	if *record {
 		content, err := json.MarshalIndent(now, "", "  ")
 		must(t, err)
@@ -76,7 +77,7 @@ func compare(t *testing.T, subject string, now counts) {
 	var recorded counts
 	must(t, json.Unmarshal(content, &recorded))
 	if lines := moved(recorded, now); lines != nil {
-		t.Errorf("%s\nIf that is meant, run \"make costs\" and say why in the commit.", strings.Join(lines, "\n"))
+		t.Errorf("%s:\n%s\nIf that is meant, run \"make costs\" and say why in the commit.", subject, strings.Join(lines, "\n"))
 	}
 }
 
@@ -85,21 +86,41 @@ type subject func([]edit) counts
 
 // guard counts what a subject in this process costs for each of so many edits.
 func guard(t *testing.T, name string, edits int, start func(*load, string) subject) {
+	guardEach(t, func() []stage {
+		l, contract := newLoad()
+		apply, all := start(l, contract), l.next(edits)
+		return []stage{{name, edits, func() counts { return apply(all) }}}
+	})
+}
+
+// A stage is some work whose counts are recorded under its name, divided by its edits. It returns its own counts of work.
+type stage struct {
+	name  string
+	edits int
+	do    func() counts
+}
+
+// guardEach counts the stages that follow a warm-up, in order.
+func guardEach(t *testing.T, warmUp func() []stage) {
 	// Pools keep their contents, and no work is split by the machine's size.
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	l, contract := newLoad()
-	apply, all := start(l, contract), l.next(edits)
+	processors := runtime.GOMAXPROCS(1)
+	defer runtime.GOMAXPROCS(processors)
+	stages := warmUp()
 	if *play >= 0 {
-		apply(all[:*play])
+		for _, s := range stages[:*play] {
+			s.do()
+		}
 		return
 	}
-	runtime.GC()
-	runtime.GC()
+	soFar := statements(t, len(stages), processors)
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
-	total := counts{}
-	total.add(allocated(func() { total.add(apply(all), 1) }), 1)
-	total["statements"] = statements(t, edits) - statements(t, 0)
-	compare(t, name, total.each(edits))
+	for i, s := range stages {
+		runtime.GC()
+		runtime.GC()
+		total := counts{"statements": soFar[i+1] - soFar[i]}
+		total.add(allocated(func() { total.add(s.do(), 1) }), 1)
+		compare(t, s.name, total.each(s.edits))
+	}
 }
 
 func allocated(work func()) counts {
@@ -111,22 +132,38 @@ func allocated(work func()) counts {
 }
 
 // statements runs the test again with Go's coverage counters, and adds up how often the product's statements ran.
-// That shows work which allocates nothing.
-func statements(t *testing.T, edits int) (total float64) {
-	profile := filepath.Join(t.TempDir(), "profile")
-	output, err := exec.Command("go", "test", "-vet=off", "-covermode=count", "-coverpkg=../../core/...,../../wire,../../mesh,../../kv",
-		"-coverprofile="+profile, "-run=^"+t.Name()+"$", ".", fmt.Sprint("-play=", edits)).CombinedOutput()
-	if err != nil {
-		t.Fatalf("%v\n%s", err, output)
+// That shows work which allocates nothing. It returns the total after the warm-up, and after each stage.
+func statements(t *testing.T, stages, atOnce int) []float64 {
+	dir := t.TempDir()
+	program := filepath.Join(dir, "counting")
+	must(t, run("go", "test", "-c", "-o", program, "-vet=off", "-covermode=count", "-coverpkg=../../core/...,../../wire,../../mesh,../../kv", "."))
+	totals := make([]float64, stages+1)
+	var runs errgroup.Group
+	runs.SetLimit(min(atOnce, 4))
+	for played := range totals {
+		runs.Go(func() error {
+			profile := filepath.Join(dir, fmt.Sprint("profile-", played))
+			if err := run(program, "-test.coverprofile="+profile, "-test.run=^"+t.Name()+"$", fmt.Sprint("-play=", played)); err != nil {
+				return err
+			}
+			files, err := cover.ParseProfiles(profile)
+			for _, file := range files {
+				for _, block := range file.Blocks {
+					totals[played] += float64(block.NumStmt) * float64(block.Count)
+				}
+			}
+			return err
+		})
 	}
-	files, err := cover.ParseProfiles(profile)
-	must(t, err)
-	for _, file := range files {
-		for _, block := range file.Blocks {
-			total += float64(block.NumStmt) * float64(block.Count)
-		}
+	must(t, runs.Wait())
+	return totals
+}
+
+func run(program string, arguments ...string) error {
+	if output, err := exec.Command(program, arguments...).CombinedOutput(); err != nil {
+		return fmt.Errorf("%w\n%s", err, output)
 	}
-	return total
+	return nil
 }
 
 func must(t *testing.T, err error) {

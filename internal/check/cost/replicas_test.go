@@ -4,7 +4,6 @@ package cost
 
 import (
 	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 
@@ -16,12 +15,13 @@ import (
 	"quillmesh.dev/quillmesh/internal/kv/kvtest"
 	"quillmesh.dev/quillmesh/internal/lab"
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 // The counts are for all three sites together, each of which has a watcher. They include checkpoints, history and probes.
 func TestAnEditCostsThreeReplicasWhatIsRecorded(t *testing.T) {
 	guard(t, "replicas", 15*perSecond, func(l *load, contract string) subject {
-		c := newCluster(t)
+		c := newCluster(t, wire.BaseFormat)
 		c.write(contract)
 		c.apply(l.next(10 * perSecond))
 		return c.apply
@@ -57,13 +57,14 @@ type site struct {
 	versions []string // that it has answered with
 }
 
-func newCluster(t *testing.T) *cluster {
+func newCluster(t *testing.T, format wire.Format) *cluster {
 	c, shard := &cluster{t: t, work: counts{}}, mesh.ShardOf(doc)
 	for id := range mesh.Everyone.All() {
 		s := &site{id: id, disk: kvtest.NewDisk(), board: pool.NewBoard(id, limit), gate: pool.NewGate(id, 24*time.Hour)}
 		s.board.ExpectOnly([]mesh.Shard{shard})
 		s.bounds = precedence.NewNode(id, 1, 0)
 		shared := replica.NewShared(document.NewResources(1<<30, func() time.Duration { return 0 }), s.bounds, replica.Capacity{})
+		shared.Format.TurnOn(format)
 		var err error
 		s.Replica, err = replica.Open(replica.Config{Site: id, Shard: shard, Disk: s.disk, Board: s.board, Shared: shared, Limit: limit,
 			Rand: rand.NewPCG(uint64(id), 0), Tuning: replica.Standard})
@@ -88,20 +89,39 @@ func (c *cluster) write(contract string) {
 	}
 }
 
-// apply sends the edits at Peak's pace, and waits for their answers.
 func (c *cluster) apply(edits []edit) counts {
-	c.answered, c.work = 0, counts{"entries": -float64(c.sites[0].Condition().Applied.Sum())}
-	for some := range slices.Chunk(edits, perSecond/int(time.Second/tick)) {
-		for _, e := range some {
-			s := c.sites[e.site]
-			s.Submit(&replica.Edit{Doc: doc, ID: e.id, Author: e.author, Tokens: e.tokens, Base: before(s.versions, e.age/mesh.Sites), Patches: []text.Patch{e.patch}}, nil)
-			s.wakeAt = 0
+	return c.atPeak(len(edits), func(i int) {
+		e := edits[i]
+		s := c.sites[e.site]
+		s.Submit(&replica.Edit{Doc: doc, ID: e.id, Author: e.author, Tokens: e.tokens, Base: before(s.versions, e.age/mesh.Sites), Patches: []text.Patch{e.patch}}, nil)
+		s.wakeAt = 0
+	})
+}
+
+// read gives a version, or the newest. The caller must release its text.
+func (c *cluster) read(s *site, version string) (answer replica.Answer) {
+	s.Submit(&replica.Read{Doc: doc, At: version}, &answer)
+	s.wakeAt = 0
+	for due := c.now().Add(10 * time.Second); answer.Reading == nil; c.wait(tick) {
+		if c.now() > due {
+			c.t.Fatal("a read got no answer")
 		}
-		c.wait(tick)
+	}
+	return answer
+}
+
+// atPeak submits so many edits at Peak's pace, and waits for their answers.
+func (c *cluster) atPeak(edits int, submit func(i int)) counts {
+	const perTick = perSecond / int(time.Second/tick)
+	c.answered, c.work = 0, counts{"entries": -float64(c.sites[0].Condition().Applied.Sum())}
+	for i := range edits {
+		if submit(i); (i+1)%perTick == 0 {
+			c.wait(tick)
+		}
 	}
 	c.wait(time.Second)
-	if c.answered != len(edits) {
-		c.t.Fatalf("%d of %d edits were answered", c.answered, len(edits))
+	if c.answered != edits {
+		c.t.Fatalf("%d of %d edits were answered", c.answered, edits)
 	}
 	c.work["entries"] += float64(c.sites[0].Condition().Applied.Sum())
 	return c.work
@@ -170,6 +190,10 @@ func (c *cluster) step(s *site) {
 	for _, answer := range ready.Answers {
 		if answer.Err != nil {
 			c.t.Fatal(answer.Err)
+		}
+		if read, isRead := answer.Tag.(*replica.Answer); isRead {
+			*read = answer
+			continue
 		}
 		c.answered, s.versions = c.answered+1, append(s.versions, answer.Version)
 	}
