@@ -175,7 +175,7 @@ func (p *planner) show(id sheet.ID, at int, c *copier) {
 // a style or a definition. It leaves aside the words that its other patches write, which look as they did.
 func (p *planner) changesWhatIsHidden() bool {
 	var deleted, written []sheet.Span
-	statesLooks, shift := len(p.request.Operations) > 0, 0
+	statesLooks, shift := slices.ContainsFunc(p.request.Operations, Operation.mayHideOrShow), 0
 	for _, patch := range p.request.Patches {
 		from, length := patch.At+shift, utf8.RuneCountInString(patch.Insert)
 		if patch.Copy != nil {
@@ -190,6 +190,16 @@ func (p *planner) changesWhatIsHidden() bool {
 		shift += length - patch.Delete
 	}
 	return statesLooks && hiddenOutside(p.base, deleted) != hiddenOutside(read.Open(p.Sheet), written)
+}
+
+// mayHideOrShow is false of the usual formatting, which spares that two passes over the text.
+func (o Operation) mayHideOrShow() bool {
+	if o.Op != "format" && o.Op != "paragraph" {
+		return true
+	}
+	_, hides := o.Set[hiddenKey]
+	_, styles := o.Set["style"]
+	return hides || styles || o.Clear
 }
 
 // hiddenOutside joins the hidden words that are in the text, but in none of some sorted ranges.
