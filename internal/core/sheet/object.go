@@ -203,6 +203,12 @@ func (s *Sheet) choosePlace(id ID, heads []text.Head) (best Place, token uint64)
 			break // It says only where the object was before any other.
 		}
 		p := decodePlacement(head.Value)
+		beats := func(state State) bool {
+			return i == 0 || state > best.State || state == best.State && p.isChosen && !isChosen
+		}
+		if !beats(p.state) {
+			continue // Its pin may be anywhere, and need not be sought.
+		}
 		place := Place{State: p.state, By: p.by}
 		if p.state.IsPlaced() {
 			if pin, found := s.findPin(pinName{id, p.token}); found && !pin.Dead {
@@ -214,7 +220,7 @@ func (s *Sheet) choosePlace(id ID, heads []text.Head) (best Place, token uint64)
 		if place.State == Firm || place.State == Gone {
 			place.By = ""
 		}
-		if i == 0 || place.State > best.State || place.State == best.State && p.isChosen && !isChosen {
+		if beats(place.State) {
 			best, token, isChosen = place, p.token, p.isChosen
 		}
 	}
@@ -227,7 +233,11 @@ func (s *Sheet) Objects(from, to int) (objects []Object) {
 	objects = slices.Grow(objects, len(pins))
 	for _, pin := range pins {
 		name := decodePinName(pin.Data)
-		if place, token := s.choosePlace(name.id, s.source.Heads(placePrefix+string(name.id))); place.State.IsPlaced() && token == name.token {
+		heads := s.source.Heads(placePrefix + string(name.id))
+		if pin.Dead || len(heads) == 1 && decodePlacement(heads[0].Value).token != name.token {
+			continue // It marks a former place. The present one may be anywhere.
+		}
+		if place, token := s.choosePlace(name.id, heads); place.State.IsPlaced() && token == name.token {
 			objects = append(objects, Object{name.id, place})
 		}
 	}

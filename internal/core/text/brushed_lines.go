@@ -115,7 +115,7 @@ func (r *RecentEdits) lineEndAfter(limit spot, base *versionSet) (at spot) {
 // noLines is quick to read at one version, in which its brushes will have their offsets.
 func (r *RecentEdits) noLines(at mesh.Vector) Lines {
 	f := *r.frozen
-	f.blocks, f.measured, f.length, f.lines, f.coldHistory = nil, at, 0, lineLog{}, nil
+	f.blocks, f.measured, f.length, f.leafEnds, f.lines, f.coldHistory = nil, at, 0, nil, lineLog{}, nil
 	return Lines{Text: &f}
 }
 

@@ -20,6 +20,8 @@ type Frozen struct {
 	blocks   []frozenBlock
 	measured mesh.Vector // the version at which the lengths hold
 	length   int
+	// leafEnds has, for each block that has been read at that version, where its leaves end in it. It is nil if that version is the newest.
+	leafEnds []atomic.Pointer[[]int32]
 	lease    *lease
 	limits   *limits
 	lines    lineLog
@@ -60,6 +62,9 @@ func (d *Doc) FreezeFor(at mesh.Vector) *Frozen {
 		f.coldHistory, f.restored = &a, sync.OnceValue(f.restore)
 	}
 	f.blocks = make([]frozenBlock, len(d.blocks))
+	if at != d.version {
+		f.leafEnds = make([]atomic.Pointer[[]int32], len(d.blocks))
+	}
 	for i, b := range d.blocks {
 		f.blocks[i] = frozenBlock{b.leaves, lengths.lengthOf(i), b.sieve}
 	}
@@ -125,21 +130,62 @@ func (f *Frozen) leafLength(l *leaf, v *versionSet) (n int) {
 	return n
 }
 
-// between yields the leaves that hold a range of the text at v, each with its offset in that text.
-func (f *Frozen) between(v *versionSet, from, to int) iter.Seq2[*leaf, int] {
-	return func(yield func(*leaf, int) bool) {
+// placedLeaf is a leaf, and the range of a version's text that it holds.
+type placedLeaf struct {
+	*leaf
+	start, end int
+}
+
+// leavesFrom yields the leaves that end at an offset of the text at v, or later.
+func (f *Frozen) leavesFrom(v *versionSet, from int) iter.Seq[placedLeaf] {
+	return func(yield func(placedLeaf) bool) {
 		start := 0
-		for _, b := range f.leasedBlocks() {
-			if v.vector == f.measured && start+b.length <= from {
+		for rank, b := range f.leasedBlocks() {
+			if v.vector == f.measured && start+b.length < from {
 				start += b.length
 				continue
 			}
-			for _, l := range b.leaves {
-				n := f.leafLength(l, v)
-				if max(start, from) >= to || n > 0 && start+n > from && !yield(l, start) {
+			ends, blockStart := f.leafEndsIn(rank, v), start
+			for i, l := range b.leaves {
+				var end int
+				if ends != nil {
+					end = blockStart + int(ends[i])
+				} else {
+					end = start + f.leafLength(l, v)
+				}
+				if end >= from && !yield(placedLeaf{l, start, end}) {
 					return
 				}
-				start += n
+				start = end
+			}
+		}
+	}
+}
+
+// leafEndsIn measures a block once, since at an old version that reads the segments of every leaf that has been edited.
+// It gives nil for any version but the measured one, and for the newest, whose lengths the leaves know.
+func (f *Frozen) leafEndsIn(block int, v *versionSet) []int32 {
+	if f.leafEnds == nil || v.vector != f.measured {
+		return nil
+	}
+	if known := f.leafEnds[block].Load(); known != nil {
+		return *known
+	}
+	ends, end := make([]int32, len(f.blocks[block].leaves)), 0
+	for i, l := range f.blocks[block].leaves {
+		end += f.leafLength(l, v)
+		ends[i] = int32(end)
+	}
+	f.leafEnds[block].Store(&ends)
+	return ends
+}
+
+// between yields the leaves that hold a range of the text at v, each with its offset in that text.
+func (f *Frozen) between(v *versionSet, from, to int) iter.Seq2[*leaf, int] {
+	return func(yield func(*leaf, int) bool) {
+		for l := range f.leavesFrom(v, from+1) {
+			if max(l.start, from) >= to || l.start < l.end && !yield(l.leaf, l.start) {
+				return
 			}
 		}
 	}

@@ -2,6 +2,7 @@ package text
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"sort"
 	"strings"
@@ -79,8 +80,9 @@ func (s *segment) hasLineEnd(body []byte, n int) bool {
 // LineMemo is a place for one string, which all versions with the same lines share. Any goroutine may use it.
 // The zero value keeps nothing.
 type LineMemo struct {
-	memos *atomic.Pointer[[]keptMemo]
-	key   memoKey
+	memos  *atomic.Pointer[[]keptMemo]
+	key    memoKey
+	isPast bool // a later edit has changed the lines
 }
 
 type memoKey struct {
@@ -106,6 +108,11 @@ func (log *lineLog) memoAt(at mesh.Vector, ignored string) LineMemo {
 	if !at.Includes(log.from) {
 		return LineMemo{}
 	}
+	key := log.keyAt(at, ignored)
+	return LineMemo{log.memos, key, key != log.keyAt(mesh.Vector{math.MaxUint64, math.MaxUint64, math.MaxUint64}, ignored)}
+}
+
+func (log *lineLog) keyAt(at mesh.Vector, ignored string) memoKey {
 	key := memoKey{edits: log.from, ignored: ignored}
 	for site, edits := range log.edits {
 		n := sort.Search(len(edits), func(i int) bool { return edits[i].number > at[site] })
@@ -115,7 +122,7 @@ func (log *lineLog) memoAt(at mesh.Vector, ignored string) LineMemo {
 			key.edits[site] = edits[n-1].number
 		}
 	}
-	return LineMemo{log.memos, key}
+	return key
 }
 
 // For gives another place of the same versions.
@@ -126,6 +133,9 @@ func (m LineMemo) For(purpose string) LineMemo {
 
 // CanKeep is false of the zero value.
 func (m LineMemo) CanKeep() bool { return m.memos != nil }
+
+// IsPast reports whether the newest version has other lines. Few later readers will then want this one.
+func (m LineMemo) IsPast() bool { return m.isPast }
 
 func (m LineMemo) all() []keptMemo {
 	if m.memos == nil || m.memos.Load() == nil {

@@ -57,11 +57,15 @@ type runQuery struct {
 
 	stack *stack // the last that was met
 	coat  coat   // of that
+
+	// The last look holds for the stored characters of this leaf up to here. An edited leaf has many segments in one run.
+	lastEnd int
 }
 
 // read takes the leaf that holds q.at, and the leaf's offset.
 func (q *runQuery) read(l *leaf, start int) bool {
 	looks, char := l.looks.lists(), 0
+	q.lastEnd = 0
 	for s, body := range l.all() {
 		n := l.dots.plainLength(&q.version, s)
 		if s.needsFullCheck(n) {
@@ -81,6 +85,11 @@ func (q *runQuery) read(l *leaf, start int) bool {
 }
 
 func (q *runQuery) readStored(looks *leafLooks, from, to int) bool {
+	if to <= q.lastEnd {
+		q.last.Length += to - from
+		return true
+	}
+	q.lastEnd = min(looks.stacks.endAt(to-1), looks.folded.endAt(to-1))
 	for end, s := range looks.stacks.between(from, to) {
 		if s != q.stack {
 			q.stack, q.coat = s, s.all().coatAt(q.painted)

@@ -139,18 +139,9 @@ func (d *Doc) addressesAround(v *versionSet, from, to int) iter.Seq2[address, in
 // around is addressesAround for a Frozen.
 func (f *Frozen) around(v *versionSet, from, to int) iter.Seq2[*leaf, int] {
 	return func(yield func(*leaf, int) bool) {
-		start := 0
-		for _, b := range f.leasedBlocks() {
-			if v.vector == f.measured && start+b.length < from {
-				start += b.length
-				continue
-			}
-			for _, l := range b.leaves {
-				n := f.leafLength(l, v)
-				if start > to || start+n >= from && !yield(l, start) {
-					return
-				}
-				start += n
+		for l := range f.leavesFrom(v, from) {
+			if l.start > to || !yield(l.leaf, l.start) {
+				return
 			}
 		}
 	}

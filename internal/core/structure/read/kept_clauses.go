@@ -24,7 +24,7 @@ func (c *citing) findClauses() {
 		numbers[cited.Number] = true
 	}
 	c.indexNumbers(numbering.MayBeAmong(maps.Keys(numbers)))
-	if isKept || !memo.CanKeep() {
+	if isKept || !memo.CanKeep() || memo.IsPast() { // To keep a count takes twice as long as to make one.
 		return
 	}
 	namesakes := map[string]int{}
