@@ -145,6 +145,7 @@ type batchResult struct {
 	Status     int    `json:"status"`
 	Code       string `json:"code"`
 	Detail     string `json:"detail"`
+	Cap        string `json:"cap"`
 	RetryAfter int    `json:"retry_after"`
 }
 
@@ -152,6 +153,6 @@ func (r *batchResult) outcome(node string) (Ack, error) {
 	if r.Status < 300 {
 		return r.Ack, nil
 	}
-	refusal := &Error{Status: r.Status, Code: r.Code, Detail: r.Detail, RetryAfter: time.Duration(r.RetryAfter) * time.Second}
+	refusal := &Error{Status: r.Status, Code: r.Code, Detail: r.Detail, Cap: r.Cap, RetryAfter: time.Duration(r.RetryAfter) * time.Second}
 	return Ack{}, fmt.Errorf("%s: %w", node, refusal)
 }

@@ -4,18 +4,55 @@ import (
 	"context"
 	"net/http"
 	"net/url"
+	"time"
 
 	"quillmesh.dev/quillmesh/client/rest"
 )
 
-type (
-	// Cap bounds a day's tokens for "agent:NAME" or "matter:ID". "agent:*" is for each agent that has no cap of its own.
-	Cap = rest.ListedCap
-	// Price is whole millionths of the firm's currency for a million tokens of each kind, from some time on.
-	Price = rest.Price
-	// ModelPrices are all of one model's.
-	ModelPrices = rest.ModelPrices
-)
+// Cap bounds a day's tokens for "agent:NAME" or "matter:ID". "agent:*" is for each agent that has no cap of its own.
+type Cap = rest.ListedCap
+
+// Price is whole millionths of the firm's currency for a million tokens of each kind, from some time on.
+// A rate of 0 counts as left out. Input and Output are needed, and the cache's rates are otherwise that of Input.
+type Price struct {
+	From       time.Time `json:"from"`
+	Input      int64     `json:"input"`
+	CacheRead  int64     `json:"cache_read"`
+	CacheWrite int64     `json:"cache_write"`
+	Output     int64     `json:"output"`
+	// ZeroIsFree makes a rate of 0 mean that such tokens cost nothing. A price that was read has it, if it has such a rate.
+	ZeroIsFree bool `json:"-"`
+}
+
+func (p Price) body() map[string]any {
+	body := map[string]any{"from": p.From}
+	for field, rate := range map[string]int64{"input": p.Input, "cache_read": p.CacheRead, "cache_write": p.CacheWrite, "output": p.Output} {
+		if rate != 0 || p.ZeroIsFree {
+			body[field] = rate
+		}
+	}
+	return body
+}
+
+// ModelPrices are all of one model's, earliest first.
+type ModelPrices struct {
+	Model  string  `json:"model"`
+	Prices []Price `json:"prices"`
+	// Conflict says that changes have raced, and the higher rates hold until the next.
+	Conflict bool `json:"conflict,omitzero"`
+}
+
+func (m ModelPrices) markFreeRates() {
+	for i, p := range m.Prices {
+		m.Prices[i].ZeroIsFree = min(p.Input, p.CacheRead, p.CacheWrite, p.Output) == 0
+	}
+}
+
+type pricesPage struct {
+	Models []ModelPrices `json:"models"`
+	Next   string        `json:"next"`
+	Stale  bool          `json:"stale"`
+}
 
 const (
 	capsPath   = "/v1/pool/caps"
@@ -43,7 +80,7 @@ func (c *Client) SetCap(ctx context.Context, id string, limit *int64) (waiting [
 func (v Conditional) SetCap(ctx context.Context, id string, limit *int64) (waiting []string, err error) {
 	path := capsPath + "/" + url.PathEscape(id)
 	if v.etag == "" {
-		if v.etag, err = v.client.get(ctx, path, url.Values{"fresh": {"true"}, "used": {"false"}}, new(Cap)); err != nil {
+		if v.etag, err = v.client.get(ctx, path, freshWithoutUse(), new(Cap)); err != nil {
 			return nil, err
 		}
 	}
@@ -53,12 +90,16 @@ func (v Conditional) SetCap(ctx context.Context, id string, limit *int64) (waiti
 // Prices reads a model's, with every change that has been answered anywhere.
 func (c *Client) Prices(ctx context.Context, model string) (found ModelPrices, etag ETag, err error) {
 	etag, err = c.get(ctx, pricesPath+"/"+idInPath(model), fresh(), &found)
+	found.markFreeRates()
 	return found, etag, err
 }
 
 // AllPrices lists the models that have any.
 func (c *Client) AllPrices(ctx context.Context) (Page[ModelPrices], error) {
-	return allPages(ctx, c, pricesPath, fresh(), func(page rest.PriceListAnswer) ([]ModelPrices, string, bool) {
+	return allPages(ctx, c, pricesPath, fresh(), func(page pricesPage) ([]ModelPrices, string, bool) {
+		for _, model := range page.Models {
+			model.markFreeRates()
+		}
 		return page.Models, page.Next, page.Stale
 	})
 }
@@ -75,7 +116,11 @@ func (v Conditional) SetPrices(ctx context.Context, model string, prices []Price
 			return nil, err
 		}
 	}
-	return v.changePolicy(ctx, pricesPath+"/"+idInPath(model), map[string][]Price{"prices": append([]Price{}, prices...)})
+	bodies := []any{}
+	for _, price := range prices {
+		bodies = append(bodies, price.body())
+	}
+	return v.changePolicy(ctx, pricesPath+"/"+idInPath(model), map[string]any{"prices": bodies})
 }
 
 // allPages reads a list of settings to its end.

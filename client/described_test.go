@@ -42,6 +42,7 @@ var described = []struct {
 	{ItemToCheck{}, []any{rest.ItemToCheck{}}},
 	{Layout{}, []any{rest.StructureAnswer{}}},
 	{Limits{}, []any{rest.BudgetLimits{}}},
+	{MatterSettings{}, []any{rest.MatterSettings{}}},
 	{Movement{}, []any{rest.StructureRequest{}}},
 	{NewComment{}, []any{rest.CommentRequest{}}},
 	{Operating{}, []any{rest.StructureRequest{}}},
@@ -60,6 +61,7 @@ var described = []struct {
 	{batchResult{}, []any{reflect.Zero(reflect.TypeOf(rest.BatchAnswer{}.Results).Elem()).Interface()}},
 	{character{}, []any{rest.Slice{}}},
 	{pageHead{}, []any{rest.SuggestionsAnswer{}}},
+	{pricesPage{}, []any{rest.PriceListAnswer{}}},
 }
 
 // The description does not have a watch's events, and NewParagraph is never sent: its tags are for the MCP tool.

@@ -30,6 +30,8 @@ const (
 	WordsChanged   = "outdated"
 	FormatOff      = "format_off" // it needs an upgrade that is not finished
 	Changed        = "changed"    // it is no longer as it was read: for a setting, see ETag
+
+	PreconditionRequired = "precondition_required" // it would lift a restriction or a limit without having said so
 )
 
 // Error is a node's refusal.

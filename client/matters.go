@@ -11,20 +11,45 @@ import (
 type (
 	// Matter is a matter as it binds. A document named "acme.lease" is in the matter "acme", until it is refiled.
 	Matter = rest.ListedMatter
-	// MatterSettings replace all of a matter's. Nil Providers allow all.
-	MatterSettings = rest.MatterSettings
 	// TeamMember is a name or a group, as a reader, a suggester or an editor.
 	TeamMember = rest.TeamMember
 	// Filing says which matter a document is in.
 	Filing = rest.FilingAnswer
 )
 
+// MatterSettings replace all of a matter's. A field that is left out never widens who may read it, or where its words may go:
+// the call then fails with the code [PreconditionRequired].
+type MatterSettings struct {
+	Title  string       `json:"title,omitempty"`
+	Client string       `json:"client,omitempty"`
+	Team   []TeamMember `json:"team,omitempty"`
+	// Restricted keeps out everyone but the team. To lift that, set it to false in what [SettingsOf] gives.
+	Restricted bool `json:"restricted,omitempty"`
+	// Providers are those that model calls may go to. Nil allows all, which replaces a list only under [Client.IfMatch].
+	Providers *[]string `json:"providers,omitempty"`
+
+	wasRestricted bool `json:"-"` // so a false in Restricted is the caller's choice
+}
+
+func (s MatterSettings) body() any {
+	if s.Providers != nil {
+		s.Providers = new(append([]string{}, *s.Providers...)) // A nil list would go as null, which allows all.
+	}
+	if s.wasRestricted {
+		return struct {
+			MatterSettings
+			Restricted bool `json:"restricted"`
+		}{s, s.Restricted}
+	}
+	return s
+}
+
 // NeverSet is the version of a matter that does not exist, and of the filing of a document that has never been refiled.
 const NeverSet ETag = `"0"`
 
 // SettingsOf gives the settings that would leave a matter as it is.
 func SettingsOf(m Matter) MatterSettings {
-	return MatterSettings{Title: m.Title, Client: m.Client, Team: append([]TeamMember{}, m.Team...), Restricted: m.Restricted, Providers: m.Providers}
+	return MatterSettings{m.Title, m.Client, append([]TeamMember{}, m.Team...), m.Restricted, m.Providers, m.Restricted}
 }
 
 const mattersPath = "/v1/matters"
@@ -53,11 +78,15 @@ func (c *Client) SetMatter(ctx context.Context, id string, settings MatterSettin
 // SetMatter is the Client's, for one version.
 func (v Conditional) SetMatter(ctx context.Context, id string, settings MatterSettings) (waiting []string, err error) {
 	if v.etag == "" {
-		if _, v.etag, err = v.client.Matter(ctx, id); v.etag == "" {
+		var now Matter
+		if now, v.etag, err = v.client.Matter(ctx, id); v.etag == "" {
 			return nil, err
 		}
+		if now.Providers != nil && settings.Providers == nil {
+			return nil, errLeftOut("Providers")
+		}
 	}
-	return v.changePolicy(ctx, matterPath(id), settings)
+	return v.changePolicy(ctx, matterPath(id), settings.body())
 }
 
 // Filing says which matter a document is in, with every refiling that has been answered anywhere.

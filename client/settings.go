@@ -29,6 +29,12 @@ type Conditional struct {
 //	err = c.IfMatch(budget.ETag).SetBudget(ctx, "lease", budget.Limits)
 func (c *Client) IfMatch(etag ETag) Conditional { return Conditional{c, etag} }
 
+// errLeftOut refuses to lift a limit that the caller has not seen. A node would take the version that the client has found for consent.
+func errLeftOut(field string) error {
+	detail := "leaving " + field + " out would lift what is set, so nothing was changed: give it, or name the version that you read with IfMatch"
+	return &Error{Status: http.StatusPreconditionRequired, Code: PreconditionRequired, Detail: detail}
+}
+
 // noVersion matches none.
 const noVersion ETag = `"none"`
 
@@ -59,12 +65,13 @@ func fenced(r request, ifMatch ETag) request {
 	return r
 }
 
+// freshWithoutUse lets a budget or a cap be changed though its site cannot tell what is used.
+func freshWithoutUse() url.Values { return url.Values{"fresh": {"true"}, "used": {"false"}} }
+
 // changeSetting sends a request to the path at which its setting is read.
 func (v Conditional) changeSetting(ctx context.Context, r request) (err error) {
 	if v.etag == "" {
-		query := fresh()
-		query.Set("used", "false") // A budget can be changed though its site cannot tell what is used.
-		if v.etag, err = v.client.get(ctx, r.path, query, new(struct{})); err != nil {
+		if v.etag, err = v.client.get(ctx, r.path, freshWithoutUse(), new(struct{})); err != nil {
 			return err
 		}
 	}

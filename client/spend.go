@@ -35,12 +35,25 @@ func (c *Client) FreshBudget(ctx context.Context, doc string) (b Budget, err err
 }
 
 // SetBudget replaces both of a document's caps. Once it returns, no site spends beyond them.
+// Limits{} removes both. To remove one and set the other, use [Client.IfMatch].
 func (c *Client) SetBudget(ctx context.Context, doc string, limits Limits) error {
 	return c.IfMatch("").SetBudget(ctx, doc, limits)
 }
 
 // SetBudget is the Client's, for one version.
 func (v Conditional) SetBudget(ctx context.Context, doc string, limits Limits) error {
+	if v.etag == "" && (limits.Limit == nil) != (limits.AgentLimit == nil) {
+		var now Limits
+		var err error
+		switch v.etag, err = v.client.get(ctx, docPath(doc)+"/budget", freshWithoutUse(), &now); {
+		case err != nil:
+			return err
+		case now.Limit != nil && limits.Limit == nil:
+			return errLeftOut("Limit")
+		case now.AgentLimit != nil && limits.AgentLimit == nil:
+			return errLeftOut("AgentLimit")
+		}
+	}
 	return v.changeSetting(ctx, request{method: http.MethodPut, path: docPath(doc) + "/budget", body: limits})
 }
 

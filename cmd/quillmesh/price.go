@@ -69,7 +69,7 @@ func (f priceFlags) price(isFirst bool) (p client.Price, err error) {
 	if err != nil || f.input == "" || f.output == "" {
 		return p, errors.New("give --input and --output, and any --from as 2027-02-01 or in RFC 3339")
 	}
-	p.From = from.UTC().Truncate(time.Second)
+	p.From, p.ZeroIsFree = from.UTC().Truncate(time.Second), true
 	return p, cmp.Or(parseMoney(&p.Input, f.input), parseMoney(&p.Output, f.output),
 		parseMoney(&p.CacheRead, cmp.Or(f.cacheRead, f.input)), parseMoney(&p.CacheWrite, cmp.Or(f.cacheWrite, f.input)))
 }

@@ -44,7 +44,7 @@ def ledger(doc: str) -> list[dict[str, Any]]:
     with Client(URLS[::-1], ADMIN, ca=CA) as client:
 
         def read(day: date, node: str) -> list[dict[str, Any]]:
-            with client._nodes.open("GET", node, "/v1/pool/charges", {"day": day, "fresh": True}, {}) as response:
+            with client._nodes.open("GET", node, "/v1/pool/charges", {"day": day, "fresh": True}, None) as response:
                 return [row for row in map(json.loads, response.iter_lines()) if row["doc"] == doc]
 
         days = {FIRST_DAY, datetime.now(UTC).date()}

@@ -79,7 +79,7 @@ func goCalls(ctx context.Context, c *client.Client, f facts) map[string]func() e
 			return err
 		},
 		"setPrices": func() error {
-			_, err := c.SetPrices(ctx, doc, []client.Price{{From: time.Unix(0, 0), Output: 15_000_000}})
+			_, err := c.SetPrices(ctx, doc, []client.Price{{From: time.Unix(0, 0), Input: 3_000_000, Output: 15_000_000}})
 			return err
 		},
 		"setMatter": func() error {

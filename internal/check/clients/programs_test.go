@@ -58,6 +58,10 @@ func typeScript(t *testing.T) driver {
 }
 
 func typeScriptFile(t *testing.T, lacks, file string) driver {
+	return script(t, lacks, "node", bundleOf(t, file))
+}
+
+func bundleOf(t testing.TB, file string) string {
 	bundler, bundle := root+"/web/node_modules/.bin/esbuild", filepath.Join(t.TempDir(), "operations.mjs")
 	if _, err := os.Stat(bundler); err != nil {
 		t.Skip(`the page's tools are not installed: "make test" installs them`)
@@ -65,7 +69,7 @@ func typeScriptFile(t *testing.T, lacks, file string) driver {
 	if err := outcomeOf(exec.Command(bundler, root+"/web/test/"+file, "--bundle", "--platform=node", "--format=esm", "--outfile="+bundle)); err != nil {
 		t.Fatal(err)
 	}
-	return script(t, lacks, "node", bundle)
+	return bundle
 }
 
 func python(t *testing.T) driver {
@@ -73,12 +77,17 @@ func python(t *testing.T) driver {
 }
 
 func pythonFile(t *testing.T, lacks, file string) driver {
+	return script(t, lacks, pythonFor(t), root+"/clients/python/tests/"+file)
+}
+
+// pythonFor gives an interpreter that finds the client.
+func pythonFor(t testing.TB) string {
 	if _, err := os.Stat(root + "/.bin/python/installed"); err != nil {
 		t.Skip(`Python's tools are not installed: "make test" installs them`)
 	}
 	t.Setenv("PYTHONPATH", root+"/clients/python/src")
 	t.Setenv("PYTHONDONTWRITEBYTECODE", "1")
-	return script(t, lacks, root+"/.bin/python/bin/python", root+"/clients/python/tests/"+file)
+	return root + "/.bin/python/bin/python"
 }
 
 var commands = map[string]string{

@@ -9,26 +9,26 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
+	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/identity/auth"
 )
 
 // A proxy that decodes paths also resolves the dots in "ann/../../../lease", so that to delete that comment would erase a document,
-// and it merges slashes. A node cannot tell such a path from one that was meant. So it lists such an ID under an alias, which is safe
-// in any path, and which every route takes for the ID. Our clients also make the alias of an ID with dots themselves.
+// and it merges slashes. A node cannot tell such a path from one that was meant. So no new ID may be like that: see review.CheckNewID.
+// One that an earlier release stored is listed under an alias, which is safe in any path, and which every route takes for the ID.
+// Our clients also make the alias of an ID with dots themselves.
 
 // stepGuard stands in an alias before each step that a proxy would take out. It is in no ID. It is not NUL, which nginx refuses.
 const stepGuard = "\x7f"
 
-func isDots(step string) bool { return step == "." || step == ".." }
-
 // aliasOf gives most IDs as they are.
 func aliasOf(id string) string {
-	if id == "" || id[0] != '.' && id[0] != '/' && id[len(id)-1] != '/' && !strings.Contains(id, "/.") && !strings.Contains(id, "//") {
+	if !review.IsPathlike(id) {
 		return id
 	}
 	steps := strings.Split(id, "/")
 	for i, step := range steps {
-		if step == "" || isDots(step) {
+		if review.IsLostInPath(step) {
 			steps[i] = stepGuard + step
 		}
 	}
@@ -42,7 +42,7 @@ func idOfAlias(alias string) string {
 	}
 	steps := strings.Split(alias, "/")
 	for i, step := range steps {
-		if bare := strings.TrimPrefix(step, stepGuard); bare == "" || isDots(bare) {
+		if bare := strings.TrimPrefix(step, stepGuard); review.IsLostInPath(bare) {
 			steps[i] = bare
 		}
 	}
@@ -87,10 +87,4 @@ func (s *server) aliases(c *call) *json.Marshalers {
 // replyWithIDs is reply for such an answer.
 func (s *server) replyWithIDs(c *call, answer any) error {
 	return c.replyWithPage(answer, s.aliases(c))
-}
-
-// couldMisleadWith is for the ID of a new comment or reservation. Others send DELETE to those, and may have the ID from elsewhere than a list.
-// The IDs of edits and turns may be any that the API allows, and so may all without security, where anyone can erase.
-func (who caller) couldMisleadWith(id string) bool {
-	return who.credential != nil && slices.ContainsFunc(strings.Split(id, "/"), isDots)
 }

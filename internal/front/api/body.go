@@ -177,17 +177,33 @@ func (s *server) decodeLarge(c *call, b *body, limit int, into any) error {
 	if err := s.readBody(c, b, limit); err != nil {
 		return err
 	}
-	return unmarshal(b.bytes, into)
+	return c.unknownFields.unmarshal(b.bytes, into)
+}
+
+// decodeIfAny is decode for a body that may be left out.
+func (s *server) decodeIfAny(c *call, into any) error {
+	if c.r.ContentLength == 0 {
+		return nil
+	}
+	var b body
+	defer s.release(&b)
+	if err := s.readBody(c, &b, maxOtherBody); err != nil || len(b.bytes) == 0 {
+		return err
+	}
+	return c.unknownFields.unmarshal(b.bytes, into)
 }
 
 // nullIsAbsent keeps a default that the handler has put in a field, which null would otherwise make zero.
 var nullIsAbsent = jsonv1.MergeWithLegacySemantics(true)
 
-func unmarshal(bytes []byte, into any) error {
+// unmarshal is for a route that ignores unknown fields.
+func unmarshal(bytes []byte, into any) error { return unknownFields{}.unmarshal(bytes, into) }
+
+func (rule unknownFields) unmarshal(bytes []byte, into any) error {
 	if err := json.Unmarshal(bytes, into, nullIsAbsent); err != nil {
 		return malformed(err)
 	}
-	if err := checkFieldCase(bytes, into); err != nil {
+	if err := rule.check(bytes, into); err != nil {
 		return malformed(err)
 	}
 	return nil

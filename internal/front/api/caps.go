@@ -13,6 +13,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/identity/access"
 	"quillmesh.dev/quillmesh/internal/identity/auth"
+	"quillmesh.dev/quillmesh/internal/node/policy"
 	"quillmesh.dev/quillmesh/internal/ops/tokens"
 	"quillmesh.dev/quillmesh/internal/problem"
 	"quillmesh.dev/quillmesh/internal/wire"
@@ -167,7 +168,8 @@ func (s *server) setCap(c *call) error {
 	if c.detail = fmt.Sprint(id, ": ", limit); limit == tokens.NoLimit {
 		c.detail = id + ": removed"
 	}
-	outcome, err := c.changePolicySetting(access.Setting{Key: access.Key{Kind: access.OfCap, Name: id}, Cap: limit})
+	setting := access.Setting{Key: access.Key{Kind: access.OfCap, Name: id}, Cap: limit}
+	outcome, err := c.changePolicySetting(policy.Request{Setting: &setting})
 	if err != nil {
 		return err
 	}

@@ -50,7 +50,6 @@ func (s *server) comment(c *call) error {
 func (c *call) checkedComment(r commentRequest) (reviews.Comment, error) {
 	author, err := c.who.writer(r.ID, r.Author)
 	comment := reviews.Comment{Doc: c.doc, ID: r.ID, Author: author, Text: r.Text, ReplyTo: idOfAlias(r.ReplyTo), External: r.External, Mentions: r.Mentions}
-	comment.IsPathlike = c.who.couldMisleadWith(r.ID)
 	if err = cmp.Or(err, checkMentions(r.Mentions)); err != nil {
 		return comment, err
 	}

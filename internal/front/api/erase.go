@@ -60,12 +60,26 @@ func (s *server) onLegalHold(c *call) error {
 	return c.reply(legalHoldState{legalHoldAnswer{hold.Value.On()}, c.stale()})
 }
 
-func (s *server) setLegalHold(held bool) func(*call) error {
-	return func(c *call) error {
-		_, err := c.changeSetting(admin.SettingChange{Kind: setting.LegalHold, Value: setting.Flag(held)})
-		if err != nil {
-			return err
-		}
-		return c.reply(legalHoldAnswer{held})
+type legalHoldRequest struct {
+	Held *bool `json:"held,omitzero" jsonschema:"only true; DELETE lifts a hold"`
+}
+
+func (s *server) placeLegalHold(c *call) error {
+	var request legalHoldRequest
+	if err := s.decodeIfAny(c, &request); err != nil {
+		return err
 	}
+	if request.Held != nil && !*request.Held {
+		return problem.New(problem.BadRequest, "PUT places a legal hold: to lift it, send DELETE")
+	}
+	return c.setLegalHold(true)
+}
+
+func (s *server) liftLegalHold(c *call) error { return c.setLegalHold(false) }
+
+func (c *call) setLegalHold(held bool) error {
+	if _, err := c.changeSetting(admin.SettingChange{Kind: setting.LegalHold, Value: setting.Flag(held)}); err != nil {
+		return err
+	}
+	return c.reply(legalHoldAnswer{held})
 }

@@ -14,11 +14,12 @@ import (
 
 func (s *server) newMux() *http.ServeMux {
 	mux := http.NewServeMux()
-	for _, r := range append(s.routes(), s.mounts()...) {
+	routes := append(s.routes(), s.mounts()...)
+	for _, r := range routes {
 		if err := r.check(); err != nil {
 			panic(err)
 		}
-		mux.Handle(r.pattern, s.handler(r))
+		mux.Handle(r.pattern, s.handler(r, unknownFieldsOf(r, routes)))
 	}
 	mux.HandleFunc("/", s.unrouted)
 	return mux
@@ -39,7 +40,7 @@ func (r route) check() error {
 
 // handler applies a route's rules, in this order: the caller's bounds and right, the audit record, and freshness.
 // Each operation then gets its deadline from the call's request, and waits for that record if it changes anything.
-func (s *server) handler(route route) http.HandlerFunc {
+func (s *server) handler(route route, unknown unknownFields) http.HandlerFunc {
 	refuse, times := refuserFor(route.pattern), timesOf(route)
 	hasDoc, edits := strings.Contains(route.pattern, "{doc}"), isEdit(strings.TrimPrefix(route.pattern, "POST "))
 	withID, hasID := idRouteOf(route.pattern)
@@ -47,6 +48,11 @@ func (s *server) handler(route route) http.HandlerFunc {
 	serveMarked := func(c *call) error {
 		if err := s.markFreshness(c, route.fresh); err != nil {
 			return err
+		}
+		if unknown.areRefused && route.request == nil { // A lift with {"names": ["tom"]} would lift the wall for everyone.
+			if err := s.decodeIfAny(c, new(struct{})); err != nil {
+				return err
+			}
 		}
 		return route.serve(c)
 	}
@@ -83,7 +89,7 @@ func (s *server) handler(route route) http.HandlerFunc {
 		return c.out.finish(s.serveAudited(route.audit, c, serveMarked))
 	}
 	return func(w http.ResponseWriter, r *http.Request) {
-		c := &call{w: w, r: r, needs: route.needs, changes: route.needs.changes(r.Method), stopwatch: times.start()}
+		c := &call{w: w, r: r, needs: route.needs, changes: route.needs.changes(r.Method), unknownFields: unknown, stopwatch: times.start()}
 		err := serve(c)
 		if err != nil {
 			s.recordRefusal(c, err)

@@ -52,7 +52,7 @@ func TestACarelessHandlerCannotChangeAnythingUnrecordedOrOnAReadersRight(t *test
 			return c.replyNothing()
 		}
 		w := httptest.NewRecorder()
-		s.handler(route{pattern: c.method + " /shred", needs: c.needs, audit: "shred", fresh: unmarked, serve: shred})(w, httptest.NewRequest(c.method, "/shred", nil))
+		s.handler(route{pattern: c.method + " /shred", needs: c.needs, audit: "shred", fresh: unmarked, serve: shred}, unknownFields{})(w, httptest.NewRequest(c.method, "/shred", nil))
 		if w.Code != c.status || erased != (c.status == http.StatusNoContent) {
 			t.Errorf("%s by %v, with the disk's fault %v: status %d, erased %t", c.method, c.needs.Roles, c.diskFault, w.Code, erased)
 		}

@@ -51,7 +51,7 @@ func (s *server) reserve(c *call) error {
 	}
 	reservation := tokens.Reservation{
 		Doc: c.doc, ID: request.ID, Tokens: request.Tokens, For: time.Duration(request.TTLMS) * time.Millisecond,
-		Holder: tokens.Holder{Name: tokens.SpenderOf(request.ID, s.Verifier != nil)}, Bound: c.who.holdBound(), IsPathlike: c.who.couldMisleadWith(request.ID),
+		Holder: tokens.Holder{Name: tokens.SpenderOf(request.ID, s.Verifier != nil)}, Bound: c.who.holdBound(),
 	}
 	if credential := c.who.credential; credential != nil {
 		if credential.GatewayOnly {

@@ -20,8 +20,8 @@ type matterSettings struct {
 	Title      string              `json:"title,omitzero"`
 	Client     string              `json:"client,omitzero"`
 	Team       []access.TeamMember `json:"team,omitzero"`
-	Restricted bool                `json:"restricted,omitzero" jsonschema:"nobody outside the team may read its documents"`
-	Providers  *[]string           `json:"providers,omitzero" jsonschema:"those that its documents' model calls may go to; all if absent"`
+	Restricted *bool               `json:"restricted,omitzero" jsonschema:"nobody outside the team may read its documents; only false lifts that"`
+	Providers  *[]string           `json:"providers,omitzero" jsonschema:"those that its documents' model calls may go to; all if absent, which needs If-Match if it has a list"`
 }
 
 type listedMatter struct {
@@ -165,10 +165,10 @@ func (s *server) setMatter(c *call) error {
 	if err := cmp.Or(checkMatterID(id), s.decodeLarge(c, &b, maxMatterBody, &request)); err != nil {
 		return err
 	}
-	if request == nil { // It would lift a restriction, and is what a program sends when it has lost its value.
+	if request == nil { // That is what a program sends when it has lost its value.
 		return problem.New(problem.BadRequest, "the body must be an object, with all the matter's settings")
 	}
-	m := access.Matter{Title: request.Title, Client: request.Client, Team: request.Team, Restricted: request.Restricted}
+	m := access.Matter{Title: request.Title, Client: request.Client, Team: request.Team, Restricted: request.Restricted != nil && *request.Restricted}
 	if request.Providers != nil {
 		m.Providers = append([]string{}, *request.Providers...)
 	}
@@ -182,32 +182,12 @@ func (s *server) setMatter(c *call) error {
 	if err := s.requireMatters(); err != nil {
 		return err
 	}
-	read := func() (string, []string, error) { return s.restrictionsOf(c, id) }
-	return c.replaceSetting(replacement{b.bytes, matterAnswer{}, read, func(fence admin.Fence) error {
-		outcome, err := c.offerSetting(access.Setting{Key: access.Key{Kind: access.OfMatter, Name: id}, Matter: m}, fence)
-		if err != nil {
-			return err
-		}
-		return c.replyWaiting(outcome)
-	}})
-}
-
-// restrictionsOf names the fields that would widen who can read a matter, or which providers it may call, if they were left out.
-func (s *server) restrictionsOf(c *call, id string) (version string, fields []string, _ error) {
-	if err := s.awaitCurrentPolicy(c); err != nil {
-		return "", nil, err
+	setting := access.Setting{Key: access.Key{Kind: access.OfMatter, Name: id}, Matter: m}
+	outcome, err := c.changePolicySetting(policy.Request{Setting: &setting, LiftsRestriction: request.Restricted != nil && !m.Restricted})
+	if err != nil {
+		return err
 	}
-	m, err := s.policy.Matter(id)
-	if m == nil {
-		return latest.Changes{}.Version(), nil, err
-	}
-	if m.Restricted {
-		fields = append(fields, "restricted")
-	}
-	if m.Providers != nil {
-		fields = append(fields, "providers")
-	}
-	return m.Version, fields, err
+	return c.replyWaiting(outcome)
 }
 
 func checkProviders(names []string) error {
@@ -232,16 +212,13 @@ func describeMatter(id string, m access.Matter) string {
 	return fmt.Sprintf("%s: restricted %t, providers %s, team: %s", id, m.Restricted, providers, strings.Join(team, ", "))
 }
 
-func (c *call) changePolicySetting(setting access.Setting) (admin.PolicyOutcome, error) {
+// changePolicySetting adds the request's fence.
+func (c *call) changePolicySetting(request policy.Request) (admin.PolicyOutcome, error) {
 	fence, err := c.fence()
 	if err != nil {
 		return admin.PolicyOutcome{}, err
 	}
-	return c.offerSetting(setting, fence)
-}
-
-func (c *call) offerSetting(setting access.Setting, fence admin.Fence) (admin.PolicyOutcome, error) {
-	request := policy.Request{Setting: &setting, Fence: policy.Fence{Key: fence.Key, IfMatch: fence.IfMatch}}
+	request.Fence = policy.Fence{Key: fence.Key, IfMatch: fence.IfMatch}
 	return admin.ChangeRuleOp.Do(&c.req, admin.PolicyRequest{Request: request})
 }
 
@@ -291,7 +268,8 @@ func (s *server) refile(c *call) error {
 		return err
 	}
 	c.detail = "into " + request.Matter
-	outcome, err := c.changePolicySetting(access.Setting{Key: access.Key{Kind: access.OfFiling, Name: c.doc}, FiledIn: request.Matter})
+	setting := access.Setting{Key: access.Key{Kind: access.OfFiling, Name: c.doc}, FiledIn: request.Matter}
+	outcome, err := c.changePolicySetting(policy.Request{Setting: &setting})
 	if err == nil {
 		err = c.announceRefiling()
 	}

@@ -170,7 +170,7 @@ func (r route) operation(schemas schemas) object {
 		operation["description"] = "- " + strings.Join(notes, "\n- ")
 	}
 	if r.request != nil {
-		_, isOptional := r.request.(rejectRequest)
+		isOptional := r.request == any(rejectRequest{}) || r.request == any(legalHoldRequest{})
 		operation["requestBody"] = object{"required": !isOptional, "content": schemas.content(r.request)}
 	}
 	if r.needs.open() {

@@ -139,7 +139,7 @@ func (p *parser) copy() *operation.Copy {
 		return nil
 	}
 	copied := new(operation.Copy)
-	p.fail(cmp.Or(json.Unmarshal(v, copied), checkFieldCase(v, copied)))
+	p.fail(cmp.Or(json.Unmarshal(v, copied), unknownFields{}.check(v, copied)))
 	return copied
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/identity/access"
+	"quillmesh.dev/quillmesh/internal/node/policy"
 	"quillmesh.dev/quillmesh/internal/problem"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
@@ -146,7 +147,8 @@ func (s *server) setPrices(c *call) error {
 	for _, p := range modelPricesOf(access.PriceState{Prices: prices}).Prices {
 		c.detail += fmt.Sprintf(" from %s %d/%d/%d/%d", p.From.Format(time.RFC3339Nano), p.Input, p.CacheRead, p.CacheWrite, p.Output)
 	}
-	outcome, err := c.changePolicySetting(access.Setting{Key: access.Key{Kind: access.OfPrices, Name: model}, Prices: prices})
+	setting := access.Setting{Key: access.Key{Kind: access.OfPrices, Name: model}, Prices: prices}
+	outcome, err := c.changePolicySetting(policy.Request{Setting: &setting})
 	if err != nil {
 		return err
 	}

@@ -17,6 +17,7 @@ type right struct {
 	shutsOut  bool // it only takes rights away, so even a node that is cut off does it
 	ownPlace  bool // a reader may change what it says of that reader alone
 	tokenURLs bool // the credential may come in the URL
+	exact     bool // it sets a right, a limit or the like, so its body may have no unknown field
 }
 
 var (
@@ -34,22 +35,23 @@ var (
 	toSignOut    = right{Need: toRead.Need, shutsOut: true}
 	toReadAll    = right{Need: access.Need{Roles: auth.Roles, EveryDoc: true}}
 	toEdit       = right{Need: access.Need{Roles: writers}}
+	toAmend      = right{Need: toEdit.Need, exact: true}
 	toChangeText = right{Need: access.Need{Roles: writers, ChangesText: true}}
 	toCreate     = right{Need: access.Need{Roles: people}}
 	toReject     = right{Need: access.Need{Roles: people}} // Who may only suggest may reject only their own.
 	toImport     = right{Need: access.Need{Roles: people, ChangesText: true}}
 	toDecide     = right{Need: access.Need{Roles: people, ChangesText: true}}
-	toShare      = right{Need: access.Need{Roles: people, OwnScope: true, ChangesText: true}} // A share lets someone else change it.
-	toUnshare    = right{Need: toShare.Need, shutsOut: true}
-	toReserve    = right{Need: access.Need{Roles: spenders}}
+	toShare      = right{Need: access.Need{Roles: people, OwnScope: true, ChangesText: true}, exact: true} // A share lets someone else change it.
+	toUnshare    = right{Need: toShare.Need, shutsOut: true, exact: true}
+	toReserve    = right{Need: access.Need{Roles: spenders}, exact: true}
 	toRelease    = right{Need: access.Need{Roles: spenders, Administers: true}}
-	toSetBudget  = right{Need: access.Need{Roles: administrators, Administers: true}}
+	toSetBudget  = right{Need: access.Need{Roles: administrators, Administers: true}, exact: true}
 	toRestore    = right{Need: access.Need{Roles: administrators}}
-	toErase      = right{Need: access.Need{Roles: administrators, Administers: true}}
-	toAdminister = right{Need: access.Need{Roles: administrators, EveryDoc: true, Administers: true}}
+	toErase      = right{Need: access.Need{Roles: administrators, Administers: true}, exact: true}
+	toAdminister = right{Need: access.Need{Roles: administrators, EveryDoc: true, Administers: true}, exact: true}
 	toBackUp     = right{Need: access.Need{Roles: []auth.Role{auth.Administrator, auth.Backup}, EveryDoc: true, Administers: true}}
-	toShutOut    = right{Need: toAdminister.Need, shutsOut: true}
-	toRepair     = right{Need: toAdminister.Need, early: true, risky: true}
+	toShutOut    = right{Need: toAdminister.Need, shutsOut: true, exact: true}
+	toRepair     = right{Need: toAdminister.Need, early: true, risky: true, exact: true}
 )
 
 func (r right) open() bool { return r.Roles == nil }

@@ -8,13 +8,8 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/go-json-experiment/json"
-
-	"quillmesh.dev/quillmesh/internal/core/setting"
-	"quillmesh.dev/quillmesh/internal/ops/admin"
 	"quillmesh.dev/quillmesh/internal/ops/spend"
 	"quillmesh.dev/quillmesh/internal/ops/tokens"
-	"quillmesh.dev/quillmesh/internal/problem"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
@@ -158,102 +153,4 @@ func (c *call) writeSpendCSV(query tokens.SpendQuery) error {
 			}
 		}
 	})
-}
-
-type budgetLimits struct {
-	Limit      *int64 `json:"limit,omitzero" jsonschema:"the document's tokens a day; no cap if null or absent"`
-	AgentLimit *int64 `json:"agent_limit,omitzero" jsonschema:"each agent's tokens a day in this document; no cap if null or absent"`
-}
-
-type budgetAnswer struct {
-	budgetLimits
-	Day   time.Time `json:"day"`
-	Used  *int64    `json:"used,omitzero" jsonschema:"what the document has spent or holds today"`
-	Stale bool      `json:"stale"`
-}
-
-var budgetParameters = []parameter{freshParameter, {"used", "boolean", "false leaves out used, and so answers even if the site cannot tell that"}}
-
-func (s *server) budget(c *call) error {
-	q := c.query()
-	withUse := !q.Has("used") || q.flag("used")
-	if q.err != nil {
-		return q.err
-	}
-	read, err := c.readSetting(setting.Budget, false)
-	if err != nil {
-		return err
-	}
-	budget := read.Budget
-	if withUse && budget.Unknown {
-		return problem.New(problem.Recovering, "this site cannot tell what the document has spent today, so it spends nothing under a cap: ask another site, or tomorrow")
-	}
-	shown := func(limit int64) *int64 {
-		if limit == tokens.NoLimit {
-			return nil
-		}
-		return &limit
-	}
-	answer := budgetAnswer{budgetLimits: budgetLimits{shown(budget.Doc), shown(budget.Agent)}, Day: budget.Day.UTC(), Stale: budget.Stale}
-	if withUse {
-		answer.Used = &budget.Used
-	}
-	return c.reply(answer)
-}
-
-// givenCap tells a cap that is null from one that is absent.
-type givenCap struct {
-	given  bool
-	tokens *int64
-}
-
-func (g *givenCap) UnmarshalJSON(value []byte) error {
-	g.given = true
-	return json.Unmarshal(value, &g.tokens)
-}
-
-func (g givenCap) checked(name string) (int64, error) {
-	if g.tokens == nil {
-		return tokens.NoLimit, nil
-	}
-	return *g.tokens, checkTokens(name, *g.tokens, 0)
-}
-
-func (s *server) setBudget(c *call) error {
-	var request struct {
-		Limit      givenCap `json:"limit"`
-		AgentLimit givenCap `json:"agent_limit"`
-	}
-	var b body
-	defer s.release(&b)
-	if err := s.decodeLarge(c, &b, maxOtherBody, &request); err != nil {
-		return err
-	}
-	if !request.Limit.given && !request.AgentLimit.given {
-		return problem.New(problem.BadRequest, `give limit, agent_limit or both: {"limit": null} removes every cap`)
-	}
-	whole, wholeErr := request.Limit.checked("limit")
-	each, eachErr := request.AgentLimit.checked("agent_limit")
-	if err := cmp.Or(wholeErr, eachErr); err != nil {
-		return err
-	}
-	return c.replaceSetting(replacement{b.bytes, budgetAnswer{}, c.capsOfBudget, func(fence admin.Fence) error {
-		change := admin.SettingChange{Kind: setting.Budget, Value: setting.Value{Numbers: [2]int64{whole, each}}}
-		if _, err := c.changeSettingUnder(fence, change); err != nil {
-			return err
-		}
-		return c.reply(budgetLimits{request.Limit.tokens, request.AgentLimit.tokens})
-	}})
-}
-
-// capsOfBudget names the fields that would remove a cap if they were left out.
-func (c *call) capsOfBudget() (version string, fields []string, _ error) {
-	read, err := admin.SettingOp.Do(&c.req, admin.SettingQuery{Doc: c.doc, Kind: setting.Budget, Fresh: true})
-	if read.Budget.Doc != tokens.NoLimit {
-		fields = append(fields, "limit")
-	}
-	if read.Budget.Agent != tokens.NoLimit {
-		fields = append(fields, "agent_limit")
-	}
-	return read.ETag, fields, err
 }

@@ -44,6 +44,8 @@ type Request struct {
 	Change           *access.Change
 	Setting          *access.Setting
 	ConfirmsRestores []string
+	// LiftsRestriction says that a matter's Setting is open because the caller asked for that, and not by default.
+	LiftsRestriction bool
 	Fence
 	// Extension is for what a node must act on, and one of format 12 would confirm and then ignore.
 	Extension wire.Extension
@@ -70,7 +72,7 @@ type Outcome struct {
 // After a 5xx, what shuts someone out is still enforced here, and still spreads, unless the context's caller has been shut out.
 func (l *List) Offer(ctx context.Context, request Request) (Outcome, error) {
 	if request.Setting != nil {
-		return l.offerSetting(ctx, *request.Setting, request.Fence)
+		return l.offerSetting(ctx, request)
 	}
 	if err := l.checkRestores(ctx, request.ConfirmsRestores); err != nil {
 		return Outcome{}, err

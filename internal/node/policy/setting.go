@@ -21,16 +21,40 @@ import (
 var errSettingChanged = problem.New(problem.Changed, "this has been changed since you read it, so nothing was done: "+
 	"read it again, and send a new request if you still want this")
 
-// newSetting makes the record of a change that follows all that stands at this node.
-func (l *List) newSetting(s access.Setting, fence Fence, by *access.Caller) (record, error) {
+var (
+	errLiftsRestriction = problem.New(problem.PreconditionRequired, "this matter is restricted, and the request does not say whether it stays so, "+
+		`so nothing was changed: send all its settings, with "restricted" as true or false`)
+	errDropsProviders = problem.New(problem.PreconditionRequired, "this would let the matter's words go to every provider, so nothing was changed: "+
+		"send its providers too or, to allow all, its ETag as If-Match")
+)
+
+// checkWidening refuses a change that would open a matter, or allow it every provider, without having said so.
+// It is given the changes that the request replaces. Any other goes on standing, and so goes on restricting.
+func (l *List) checkWidening(request Request, replaced latest.Changes) error {
+	if request.Setting.Kind != access.OfMatter {
+		return nil
+	}
+	switch now, err := l.matterOf(replaced); {
+	case now == nil:
+		return err
+	case now.Restricted && !request.Setting.Matter.Restricted && !request.LiftsRestriction:
+		return errLiftsRestriction
+	case now.Providers != nil && request.Setting.Matter.Providers == nil && !slices.Contains(request.IfMatch, now.Version):
+		return errDropsProviders
+	}
+	return nil
+}
+
+// newSetting makes the record of a change that follows some others.
+func (l *List) newSetting(s access.Setting, fence Fence, by *access.Caller, replaced latest.Changes) (record, error) {
 	request := sha256.Sum256(append(encodeValue(s), by.Name+"\n"+cmp.Or(fence.Key, rand.Text())...))
 	change := access.SettingChange{Setting: s, Change: latest.Change{Tag: binary.BigEndian.Uint64(request[:])}}
-	change.Replaces, change.Depth = l.access.Standing(s.Key).Next()
+	change.Replaces, change.Depth = replaced.Next()
 	return encodeSetting(change, fence.IfMatch, l.makerOf(by, ""))
 }
 
 // offerSetting is Offer for a setting. It needs a current list even without security, so that it replaces every change that has been confirmed.
-func (l *List) offerSetting(ctx context.Context, s access.Setting, fence Fence) (Outcome, error) {
+func (l *List) offerSetting(ctx context.Context, request Request) (Outcome, error) {
 	if why := l.config.Format.On().Require(wire.Matters); why != nil {
 		return Outcome{}, why
 	}
@@ -43,7 +67,12 @@ func (l *List) offerSetting(ctx context.Context, s access.Setting, fence Fence) 
 	if by == nil {
 		by = new(access.Caller)
 	}
-	r, err := l.newSetting(s, fence, by)
+	s := *request.Setting
+	replaced := l.access.Standing(s.Key)
+	r, err := l.newSetting(s, request.Fence, by, replaced)
+	if err == nil && !l.settingOvertaken(r) { // A retry gets its first answer, and a request for another version 412.
+		err = l.checkWidening(request, replaced)
+	}
 	if err != nil {
 		return Outcome{}, err
 	}
@@ -54,7 +83,7 @@ func (l *List) offerSetting(ctx context.Context, s access.Setting, fence Fence) 
 		if outcome.Repeated = l.access.HasTaken(s.Key, r.setting.Tag); !outcome.Repeated {
 			return Outcome{}, errSettingChanged
 		}
-		records, err = l.standing(s.Key)
+		records, err = l.recordsOf(l.access.Standing(s.Key))
 	}
 	for i := 0; i < len(records) && err == nil; i++ {
 		var p progress
@@ -107,9 +136,9 @@ func (l *List) settingOvertaken(r record) bool {
 	return l.access.HasTaken(s.Key, s.Tag) || len(versions) > 0 && !slices.Contains(versions, l.access.Standing(s.Key).Version())
 }
 
-// standing reads the records of a setting that none has replaced.
-func (l *List) standing(key access.Key) (records []record, err error) {
-	for _, change := range l.access.Standing(key) {
+// recordsOf may read the disk.
+func (l *List) recordsOf(changes latest.Changes) (records []record, err error) {
+	for _, change := range changes {
 		r, err := l.loadSetting(change.ID)
 		if err != nil {
 			return nil, err
@@ -129,7 +158,11 @@ type MatterState struct {
 
 // Matter gives nil for one that has never been set. It may read the disk.
 func (l *List) Matter(id string) (*MatterState, error) {
-	records, err := l.standing(access.Key{Kind: access.OfMatter, Name: id})
+	return l.matterOf(l.access.Standing(access.Key{Kind: access.OfMatter, Name: id}))
+}
+
+func (l *List) matterOf(standing latest.Changes) (*MatterState, error) {
+	records, err := l.recordsOf(standing)
 	if len(records) == 0 {
 		return nil, err
 	}

@@ -96,7 +96,7 @@ func TestARefusedSettingNeverBinds(t *testing.T) {
 			}
 			racers.Wait()
 			time.Sleep(2 * time.Second)
-			records, _ := n.lists["c1"].standing(matterOf("acme", access.Matter{}).Key)
+			records, _ := n.lists["c1"].recordsOf(n.lists["c1"].access.Standing(matterOf("acme", access.Matter{}).Key))
 			binds := map[string]bool{}
 			for _, r := range records {
 				binds[r.setting.Matter.Title] = true

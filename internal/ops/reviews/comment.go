@@ -25,8 +25,6 @@ type Comment struct {
 	ReplyTo  string
 	External bool
 	Mentions []string `json:",omitempty"`
-	// IsPathlike says that its ID has a step of dots. It is then taken only as the retry of one that an older release made.
-	IsPathlike bool `json:",omitempty"`
 }
 
 // Resolution marks a comment as dealt with, or reopens it.
@@ -44,7 +42,6 @@ var (
 	errNoComment   = problem.New(problem.NotFound, "this document has no such comment: list them again")
 	errManyReplies = problem.New(problem.TooLarge, "this comment has %d replies: begin a new one", maxReplies)
 	errReplyID     = problem.New(problem.IDReused, "this ID was used for a different reply: retry with exactly the same request, or use a new ID")
-	errPathlikeID  = problem.New(problem.BadRequest, `a comment's ID cannot have "." or ".." as a step between slashes: use another`)
 	errUnreadReply = problem.New(problem.Changed, "this comment has a new reply: read it, and resolve the comment again")
 	// errReplyMade stays within this file.
 	errReplyMade = errors.New("the reply has been made")
@@ -63,9 +60,6 @@ func (o *Ops) commentHere(ctx context.Context, c Comment) (ack docs.Ack, err err
 	remark := review.Remark{ID: c.ID, Author: c.Author, UnixMS: o.node.StampMS(), Text: c.Text, External: c.External, Mentions: c.Mentions}
 	if c.ReplyTo == "" {
 		return o.record(ctx, edit, func(view *replica.Reading, edit *docs.Edit) error {
-			if c.IsPathlike {
-				return errPathlikeID
-			}
 			anchor(review.Comment{Remark: remark, Range: c.Range}, view, edit)
 			return nil
 		})
@@ -84,8 +78,6 @@ func (o *Ops) commentHere(ctx context.Context, c Comment) (ack docs.Ack, err err
 			return errReplyMade
 		case found:
 			return errReplyID
-		case c.IsPathlike:
-			return errPathlikeID
 		case thread.Deleted:
 			return errNoComment
 		case thread.Replies >= maxReplies:

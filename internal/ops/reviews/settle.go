@@ -89,6 +89,9 @@ type EffectOfSettling func(_ context.Context, settlement docs.Edit, base *replic
 
 // settlementPins keep none of the conflict's words, so a conflict of any size can be settled.
 func (o *Ops) settlementPins(ctx context.Context, id string, p Proposal, view *replica.Reading) ([]text.Pin, error) {
+	if err := review.CheckNewID(p.Edit.ID); err != nil {
+		return nil, err
+	}
 	conflict, listed := view.Text.FindConflict(view.At, p.Conflict)
 	if !listed {
 		return nil, errNotListed

@@ -10,6 +10,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/core/replica"
+	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
@@ -27,11 +28,7 @@ type Reservation struct {
 	Bound  *HoldBound // nil for none
 	Tokens int64
 	For    time.Duration // after which an abandoned hold lapses
-	// IsPathlike says that its ID has a step of dots. It is then taken only as the retry of one that an older release made.
-	IsPathlike bool `json:",omitempty"`
 }
-
-var errPathlikeID = problem.New(problem.BadRequest, `a reservation's ID cannot have "." or ".." as a step between slashes: use another`)
 
 // HoldsTokens is for node.Holding.
 func (*Reservation) HoldsTokens() bool { return true }
@@ -54,7 +51,7 @@ func (o *Ops) reserveHere(ctx context.Context, r Reservation) (Hold, error) {
 		return Hold{}, err
 	}
 	request := pool.Request{Kind: pool.Reserve, Tokens: r.Tokens, Hold: key, TTL: r.For, Holder: r.Holder, Spender: pool.SpenderOf(r.Doc, r.Holder.Name)}
-	request.RepeatOnly = r.IsPathlike
+	request.RepeatOnly = review.CheckNewID(r.ID) != nil
 	answer, err := o.holdWithin(ctx, r.Bound, r.Doc, request)
 	if err != nil {
 		return Hold{}, err
@@ -68,7 +65,7 @@ func (o *Ops) holdWithin(ctx context.Context, bound *HoldBound, doc string, requ
 	ctx = context.WithoutCancel(ctx)
 	var refusal error
 	if request.RepeatOnly {
-		refusal = errPathlikeID
+		refusal = review.ErrPathlikeID
 	} else if bound != nil {
 		refusal = o.claim(ctx, request.Holder, request.Tokens, *bound)
 		if refusal == nil {

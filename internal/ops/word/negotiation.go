@@ -174,6 +174,8 @@ func (o *Ops) attempt(ctx context.Context, t Terms, wanted step, work func(conte
 		if recorded, found := s.earlier.find(wanted.ID, wanted.isReply()); found {
 			s.step = recorded
 			return nil
+		} else if err := review.CheckNewID(wanted.ID); err != nil {
+			return err
 		} else if len(s.earlier) >= mostSteps {
 			return problem.New(problem.TooLarge, "a document may have %d turns and replies: export it, and go on in a new one", mostSteps)
 		}

@@ -91,6 +91,18 @@ function fenced(call: Call, ifMatch?: string): Call {
   return { ...call, headers: { ...call.headers, "Idempotency-Key": randomText(24), ...(ifMatch && { "If-Match": ifMatch }) } };
 }
 
+/** The fields of a setting that restrict while they are there. */
+type Limits = { etag?: string; limit?: number | null; agent_limit?: number | null; providers?: string[] | null };
+
+/** Refuses to lift a limit that the caller has not seen. A node would take the version that the client has found for consent. */
+function refuseLeftOut(present: Limits, sent: Limits = {}): void {
+  const given = { ...sent, providers: sent.providers ?? undefined };
+  const field = (["limit", "agent_limit", "providers"] as const).find((name) => present[name] != null && given[name] === undefined);
+  if (!field) return;
+  const detail = `Leaving ${field} out would lift what is set, so nothing was changed. Give it, or pass the ETag that you read as ifMatch.`;
+  throw new Problem(428, "precondition_required", detail);
+}
+
 /**
  * A client of a Quillmesh cluster, for browsers and Node.js. It numbers edits, repeats a request at
  * another site until it has a definite answer, and reads its own writes wherever it ends up.
@@ -157,18 +169,27 @@ export class Client {
   /**
    * Changes a setting at the path where it is read: a title, a budget, a legal hold or the limit. `ifMatch` is the ETag of the version to replace,
    * by default the present one. The refusal `changed` means that it has changed since. So a call that was given up never undoes a later one.
+   * Only with `ifMatch` does it lift a limit or a list of providers by leaving that out.
    */
   async changeSetting<T>(path: string, call: Call, ifMatch?: string, signal?: AbortSignal): Promise<T> {
-    return this.call(path, fenced(call, ifMatch ?? (await this.etagOf(path, signal))), signal);
+    if (ifMatch === undefined) {
+      const present = await this.readSetting<Limits>(path, signal, { used: false }).catch((error) => {
+        if (isFinal(error) && error.code === "no_such_matter") return { etag: neverSet };
+        throw error;
+      });
+      refuseLeftOut(present, call.body as Limits | undefined);
+      ifMatch = present.etag;
+    }
+    return this.call(path, fenced(call, ifMatch), signal);
   }
 
   private async etagOf(path: string, signal?: AbortSignal): Promise<string> {
     return (await this.readSetting(path, signal)).etag;
   }
 
-  private async readSetting<T>(path: string, signal?: AbortSignal): Promise<T & { etag: string }> {
+  private async readSetting<T>(path: string, signal?: AbortSignal, query?: Query): Promise<T & { etag: string }> {
     let etag = noVersion;
-    const setting = await this.call<T>(path, { query: { fresh: true }, onETag: (read) => (etag = read) }, signal);
+    const setting = await this.call<T>(path, { query: { ...query, fresh: true }, onETag: (read) => (etag = read) }, signal);
     return { ...setting, etag };
   }
 
@@ -239,13 +260,8 @@ export class Client {
   }
 
   /** Creates a matter, or replaces all its settings. It is for an administrator. `ifMatch` is as for `changeSetting`, or `neverSet` only to create. */
-  async setMatter(id: string, settings: MatterSettings, ifMatch?: string): Promise<Waiting> {
-    const path = `${mattersPath}/${idInPath(id)}`;
-    ifMatch ??= await this.etagOf(path).catch((error) => {
-      if (isFinal(error) && error.code === "no_such_matter") return neverSet;
-      throw error;
-    });
-    return this.changeSetting(path, { method: "PUT", body: settings }, ifMatch);
+  setMatter(id: string, settings: MatterSettings, ifMatch?: string): Promise<Waiting> {
+    return this.changeSetting(`${mattersPath}/${idInPath(id)}`, { method: "PUT", body: settings }, ifMatch);
   }
 
   /** Says which matter a document is in. */

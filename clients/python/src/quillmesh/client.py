@@ -1,3 +1,4 @@
+import json
 import os
 import secrets
 import ssl
@@ -14,7 +15,7 @@ import httpx
 from .api import AckAnswer, Calls, MatterSettings, Price, WaitingAnswer
 from .errors import Error, Refused
 from .follow import DocEvent, follow
-from .nodes import Nodes
+from .nodes import Nodes, given
 from .watch import Event, Watch
 
 
@@ -153,14 +154,24 @@ class Client(Calls):
         suffix = {"openai": "/openai/v1", "anthropic": "/anthropic"}[provider]
 
         def probe(node: str) -> str:
-            self._nodes.send("GET", node, path, {"to": 0, "fresh": True}, {})
+            self._nodes.send("GET", node, path, {"to": 0, "fresh": True}, None)
             return node + path + suffix
 
         return self._nodes.retry(probe, self._timeout)
 
-    def set_matter(self, id: str, settings: MatterSettings) -> WaitingAnswer:
-        """Creates a matter, or replaces all its settings. It is for an administrator."""
-        return self._change_setting(f"/v1/matters/{_escape(id)}", dict(settings))
+    def set_matter(self, id: str, settings: MatterSettings, *, any_provider: bool = False) -> WaitingAnswer:
+        """Creates a matter, or replaces all its settings. It is for an administrator.
+
+        Only `"restricted": False` lifts a restriction, and only `any_provider` lets a list of providers be left out.
+        """
+
+        def check(present: dict[str, Any]) -> None:
+            # A node would take the version that the client has found for consent.
+            if "providers" in present and settings.get("providers") is None and not any_provider:
+                detail = "this would allow every provider, so nothing was changed: give providers, or any_provider=True"
+                raise Refused.locally(428, "precondition_required", detail)
+
+        return self._change_setting(f"/v1/matters/{_escape(id)}", dict(settings), check)
 
     def refile(self, doc: str, matter: str) -> WaitingAnswer:
         """Moves a document into a matter, and ends its shares. It is for an administrator."""
@@ -174,12 +185,15 @@ class Client(Calls):
         """Replaces a model's prices, for the calls that begin from now on. It is for an administrator."""
         return self._change_setting(f"/v1/pool/prices/{_escape(model)}", {"prices": list(prices)})
 
-    def _change_setting(self, path: str, body: dict[str, Any]) -> WaitingAnswer:
+    def _change_setting(
+        self, path: str, body: dict[str, Any], check: Callable[[dict[str, Any]], None] = lambda _: None
+    ) -> WaitingAnswer:
         """It names the version that it finds, so a call that was given up never undoes a later one."""
 
         def version(node: str) -> str:
             try:
-                with self._nodes.open("GET", node, path, {"fresh": True}, {}) as response:
+                with self._nodes.open("GET", node, path, {"fresh": True, "used": False}, None) as response:
+                    check(json.loads(response.read()))
                     return response.headers["ETag"]
             except Refused as refusal:
                 if refusal.code != "no_such_matter":
@@ -214,7 +228,7 @@ class Client(Calls):
         doc = path.get("doc", "")
 
         def attempt(node: str) -> object:
-            answer = self._nodes.send(method, node, target, query, body)
+            answer = self._nodes.send(method, node, target, query, given(body) if body else None)
             if method != "GET":
                 self._written.add(doc)
             if isinstance(answer, dict) and "duplicate" in answer:  # It is an acknowledgement.

@@ -1,3 +1,5 @@
+from typing import Self
+
 import httpx
 
 from .api import Match
@@ -27,6 +29,12 @@ class Refused(Error):
         self.matches: list[Match] = problem.get("matches", [])
         self.cap: str | None = problem.get("cap")  # The ID of the cap that refused it.
         self.retry_after = int(seconds) if seconds.isdecimal() else 0
+
+    @classmethod
+    def locally(cls, status: int, code: str, detail: str) -> Self:
+        """Is for a request that the client does not send."""
+        headers = {"Content-Type": "application/problem+json"}
+        return cls(httpx.Response(status, headers=headers, json={"code": code, "detail": detail}))
 
     def __str__(self) -> str:
         return f"{self.code or self.status}: {self.detail}"

@@ -100,16 +100,16 @@ class Nodes:
         node: str,
         path: str,
         query: dict[str, Any],
-        body: dict[str, Any],
+        body: dict[str, Any] | None,
         is_watch: bool = False,
         headers: dict[str, str] | None = None,
     ) -> Iterator[httpx.Response]:
-        """Sends one request, without the fields that are None, and gives a successful answer unread."""
-        content = json.dumps(_given(body), ensure_ascii=False, separators=(",", ":")).encode() if body else b""
+        """Sends one request, without the parameters that are None, and gives a successful answer unread."""
+        content = b"" if body is None else json.dumps(body, ensure_ascii=False, separators=(",", ":")).encode()
         to_send = len(content) / SLOWEST_BYTES_PER_SECOND
         timeout = PATIENCE_SECONDS + to_send
-        query = _given(query)
-        url = node + path_to_send(path, query, body)
+        query = given(query)
+        url = node + path_to_send(path, query, body or {})
         sending = self._http.stream(method, url, params=query, content=content, headers=headers, timeout=timeout)
         with ExitStack() as request:
             if len(self) == 1:
@@ -126,7 +126,7 @@ class Nodes:
     def stream(self, url: str, query: dict[str, Any], silence_seconds: float) -> Iterator[httpx.Response]:
         """Is `open` for server-sent events that may be far apart."""
         headers, timeout = {"Accept": "text/event-stream"}, httpx.Timeout(PATIENCE_SECONDS, read=silence_seconds)
-        with self._http.stream("GET", url, params=_given(query), headers=headers, timeout=timeout) as response:
+        with self._http.stream("GET", url, params=given(query), headers=headers, timeout=timeout) as response:
             yield _successful(response)
 
     def send(
@@ -135,7 +135,7 @@ class Nodes:
         node: str,
         path: str,
         query: dict[str, Any],
-        body: dict[str, Any],
+        body: dict[str, Any] | None,
         headers: dict[str, str] | None = None,
     ) -> object:
         with self.open(method, node, path, query, body, headers=headers) as response:
@@ -165,5 +165,5 @@ def _pause(rounds: int, failures: list[Exception]) -> float:
     return max([0.025 * (1 << min(rounds, 5)), *asked]) * random.uniform(1, 1.5)
 
 
-def _given(fields: dict[str, Any]) -> dict[str, Any]:
+def given(fields: dict[str, Any]) -> dict[str, Any]:
     return {name: value for name, value in fields.items() if value is not None}

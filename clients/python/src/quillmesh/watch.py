@@ -78,13 +78,13 @@ class Watch:
     def _connect(self, node: str) -> tuple[str, ExitStack, Iterator[Event]]:
         """Waits for the first event, so that a stream which ends at once is a failure like any other."""
         if self.version is None or self.has_written():  # Once the node has every acknowledged edit, so has a reset.
-            self.nodes.send("GET", node, self.path, {"to": 0, "fresh": True}, {})
+            self.nodes.send("GET", node, self.path, {"to": 0, "fresh": True}, None)
         query: dict[str, object] = {"since": self.version}
         if self.span:
             query = {"at": self.version, "from": self.span[0], "to": self.span[1]}
         try:
             with ExitStack() as connection:
-                stream = self.nodes.open("GET", node, f"{self.path}/watch", query, {}, is_watch=True)
+                stream = self.nodes.open("GET", node, f"{self.path}/watch", query, None, is_watch=True)
                 events = _read(connection.enter_context(stream))
                 first = next(events)
                 return node, connection.pop_all(), chain([first], events)
