@@ -236,7 +236,11 @@ func (a *Account) price(v Inputs, day Day, req Request) (p price) {
 		if req.Kind == Charge && req.Tokens > 0 {
 			p.op.Extension = c.extension
 		}
-		if req.Spender.matter != 0 && p.op.spender.matter != 0 {
+		switch isRefiled := req.Spender.matter != 0 && p.op.spender.matter != 0 && req.Spender.matter != p.op.spender.matter; {
+		case isRefiled && req.Tokens > c.tokens:
+			// A charge is in one matter, and only the present matter's cap can allow more than was held. The hold's matter gets its tokens back.
+			p.op.Extension = withoutDetails(p.op.Extension)
+		case isRefiled:
 			req.Spender.matter = p.op.spender.matter // A refiling moves no hold.
 		}
 		if req.Kind == Charge && req.Tokens > 0 && req.Spender != p.op.spender {

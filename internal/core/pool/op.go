@@ -35,7 +35,7 @@ type Op struct {
 
 	holder  holderRef // hold, owe: who asked for it.
 	spender Spender   // Whose budgets the tokens count against. budget, shift: the cap that is meant.
-	author  Spender   // charge: set if its hold was another's. It then takes the Tokens, and spender only gets back what is freed.
+	author  Spender   // charge: set if its hold was another's, or another matter's. It then takes the Tokens, and spender only gets back what is freed.
 	model   modelRef  // An op on a debt: the model that was called.
 	overrun int64     // report: what the call cost beyond Tokens, because nothing covered it.
 
