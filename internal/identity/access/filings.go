@@ -14,7 +14,7 @@ type filing struct {
 // filingsOf yields one filing, unless refilings have raced. The document is listed and billed under the first.
 func (s *settings) filingsOf(doc string) iter.Seq[filing] {
 	return func(yield func(filing) bool) {
-		values := s.filings[doc]
+		values := s.filings[doc].Binding()
 		if values.OnlyNarrow() && !yield(filing{doc, MatterInName(doc), false}) {
 			return
 		}
@@ -61,7 +61,7 @@ func (t *Table) MattersOf(doc string) (matters []string) {
 func (t *Table) RefiledIn(doc string) string {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	if values := t.settings.filings[doc]; !values.OnlyNarrow() {
+	if values := t.settings.filings[doc].Binding(); !values.OnlyNarrow() {
 		return values[0].Is
 	}
 	return ""
@@ -88,7 +88,7 @@ func (t *Table) DocsFiledIn(matters ...string) (docs []string) {
 func (t *Table) FiledNames(doc string) (names []string) {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	for _, v := range t.settings.filings[doc] {
+	for _, v := range t.settings.filings[doc].Binding() {
 		names = append(names, filing{doc, v.Is, true}.name())
 	}
 	return names
@@ -107,7 +107,7 @@ func (t *Table) FilingOf(doc string) string {
 }
 
 func (s *settings) filingOf(doc string) string {
-	if values := s.filings[doc]; len(values) > 0 {
+	if values := s.filings[doc].Binding(); len(values) > 0 {
 		return values.Changes().Version()
 	}
 	return ""

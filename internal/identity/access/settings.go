@@ -144,8 +144,12 @@ func (s *settings) applyToMatter(c SettingChange) {
 	m.values = m.values.With(latest.Value[terms]{Change: c.Change, Is: next}, c.Replaces, s.replaced)
 }
 
-// valuesOf gives none for a matter that has no settings.
+// valuesOf gives those that bind, and none for a matter that has no settings.
 func (s *settings) valuesOf(matter string) latest.Values[terms] {
+	return s.standingOf(matter).Binding()
+}
+
+func (s *settings) standingOf(matter string) latest.Values[terms] {
 	if number, known := s.numbers[matter]; known {
 		return s.matter(number).values
 	}
@@ -164,7 +168,7 @@ func (t *Table) Standing(key Key) latest.Changes {
 	case OfPrices:
 		return t.settings.prices[key.Name].Changes()
 	}
-	return t.settings.valuesOf(key.Name).Changes()
+	return t.settings.standingOf(key.Name).Changes()
 }
 
 // HasTaken reports whether some copy of a request has changed a setting.

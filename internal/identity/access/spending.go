@@ -43,7 +43,7 @@ type CapState struct {
 func (s *spending) capState(id string) CapState {
 	values := s.caps[id]
 	state := CapState{ID: id, Limit: pool.NoLimit, Changes: values.Changes()}
-	for _, v := range values {
+	for _, v := range values.Binding() {
 		if v.Is != pool.NoLimit && (state.Limit == pool.NoLimit || v.Is < state.Limit) {
 			state.Limit = v.Is
 		}
@@ -95,7 +95,7 @@ func (t *Table) RatesAt(model string, unixMS int64) pool.Rates {
 }
 
 func ratesAt(values latest.Values[[]Price], unixMS int64) (rates pool.Rates) {
-	for _, v := range values {
+	for _, v := range values.Binding() {
 		for _, price := range slices.Backward(v.Is) {
 			if price.FromMS <= unixMS {
 				rates = rates.Higher(pool.Rates{Counts: price.Counts, Known: true})
@@ -120,7 +120,7 @@ func (t *Table) Prices(model string) PriceState {
 	defer t.mu.RUnlock()
 	values := t.settings.prices[model]
 	state, times := PriceState{Model: model, Changes: values.Changes()}, []int64{}
-	for _, v := range values {
+	for _, v := range values.Binding() {
 		state.Conflict = state.Conflict || !slices.Equal(v.Is, values[0].Is)
 		for _, price := range v.Is {
 			times = append(times, price.FromMS)

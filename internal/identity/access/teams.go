@@ -73,7 +73,7 @@ func (s *settings) teamsOf(name string, groups []string) (matters []string) {
 		who := seatOf(member)
 		isOn := func(v latest.Value[terms]) bool { return v.Is.levelOf(who) != noAccess }
 		for _, number := range *s.everOnWith(who) {
-			if m := s.matter(number); slices.ContainsFunc(m.values, isOn) && teamLevel(m.values, name, groups) != noAccess {
+			if m := s.matter(number); slices.ContainsFunc(m.values, isOn) && teamLevel(m.values.Binding(), name, groups) != noAccess {
 				matters = append(matters, m.id)
 			}
 		}

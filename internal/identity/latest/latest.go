@@ -2,6 +2,10 @@
 //
 // A change names those that it saw standing, and replaces them. So what stands follows from the set of changes,
 // in whatever order they came. If changes race, several stand until the next, and the setting's owner applies the strictest.
+//
+// A request that was given up may have left a record at one site, of which a later change knows nothing. That would look like a race.
+// So a request makes two records. The first is tentative, and gives way to any change that has got further. The second is made only once
+// every later change is sure to know of the first, and so to replace both. The request is answered after the second.
 package latest
 
 import (
@@ -19,6 +23,16 @@ type Change struct {
 	Depth uint32
 	// Void says that its maker's right had ended, or that a restore gave it up. It replaces nothing, and must only narrow.
 	Void bool
+	// Tentative says that its request had yet to be confirmed, and may never have been answered.
+	Tentative bool
+}
+
+// progress puts a request's second record after every first one of its depth, and before any that was made in view of either.
+func (c Change) progress() uint64 { return 2*uint64(c.Depth) + uint64(rank(!c.Tentative)) }
+
+// overtakes reports whether a tentative change gives way to this one.
+func (c Change) overtakes(other Change) bool {
+	return other.Tentative && !c.Void && c.progress() > other.progress()
 }
 
 // Value is what a change sets.
@@ -27,7 +41,7 @@ type Value[V any] struct {
 	Is V
 }
 
-// Values are those of one setting that stand, in an order that every node shares. The void ones come last.
+// Values are those of one setting that stand, in an order that every node shares. Those that bind come first, and among those the void ones last.
 type Values[V any] []Value[V]
 
 // Replaced has the tags that have been replaced, in any setting, each with the depth of the deepest change to do so.
@@ -41,17 +55,33 @@ func (vs Values[V]) With(v Value[V], replaces []uint64, replaced Replaced) Value
 		}
 	}
 	isReplaced := func(v Value[V]) bool { return v.Depth < replaced[v.Tag] }
-	if vs = slices.DeleteFunc(vs, isReplaced); !isReplaced(v) {
+	supersedes := func(a, b Change) bool { return a.Tag == b.Tag && a.overtakes(b) }
+	vs = slices.DeleteFunc(vs, func(old Value[V]) bool { return isReplaced(old) || supersedes(v.Change, old.Change) })
+	if !isReplaced(v) && !slices.ContainsFunc(vs, func(old Value[V]) bool { return supersedes(old.Change, v.Change) }) {
 		vs = append(vs, v)
 	}
-	slices.SortFunc(vs, func(a, b Value[V]) int {
-		return cmp.Or(cmp.Compare(rank(a.Void), rank(b.Void)), cmp.Compare(a.Tag, b.Tag), cmp.Compare(a.ID, b.ID))
-	})
+	if len(vs) > 1 {
+		all := vs.Changes()
+		slices.SortFunc(vs, func(a, b Value[V]) int {
+			return cmp.Or(cmp.Compare(rank(!all.Binds(a.Change)), rank(!all.Binds(b.Change))), cmp.Compare(rank(a.Void), rank(b.Void)),
+				cmp.Compare(a.Tag, b.Tag), cmp.Compare(a.ID, b.ID))
+		})
+	}
 	return vs
 }
 
-func rank(void bool) int {
-	if void {
+// Binding leaves out those that have given way. They stand only so that the next change replaces their second records too.
+func (vs Values[V]) Binding() Values[V] {
+	for i, v := range vs {
+		if v.Tentative && slices.ContainsFunc(vs, func(rival Value[V]) bool { return rival.overtakes(v.Change) }) {
+			return vs[:i]
+		}
+	}
+	return vs
+}
+
+func rank(isLater bool) int {
+	if isLater {
 		return 1
 	}
 	return 0
@@ -70,6 +100,11 @@ func (vs Values[V]) Changes() (changes Changes) {
 
 // Changes are those of one setting that stand.
 type Changes []Change
+
+// Binds is false of one that has given way.
+func (cs Changes) Binds(c Change) bool {
+	return !slices.ContainsFunc(cs, func(rival Change) bool { return rival.overtakes(c) })
+}
 
 // Next gives what a change that follows them replaces, and its depth.
 func (cs Changes) Next() (replaces []uint64, depth uint32) {

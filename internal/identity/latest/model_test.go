@@ -72,7 +72,7 @@ func walk(seed uint64, f flaw) error {
 			s.take(records[random.IntN(len(records))], f)
 		} else if !s.knows(tag) {
 			replaces, depth := s.values.Changes().Next()
-			r := record{Value[int]{Change{random.Uint64(), tag, depth, random.IntN(8) == 0}, request}, replaces}
+			r := record{Value[int]{Change{random.Uint64(), tag, depth, random.IntN(8) == 0, false}, request}, replaces}
 			for _, seen := range s.values {
 				if !r.Void {
 					overruled[seen.Is] = max(overruled[seen.Is], depth)
@@ -107,7 +107,7 @@ func walk(seed uint64, f flaw) error {
 	}
 	s := sites[0]
 	replaces, depth := s.values.Changes().Next()
-	if s.take(record{Value[int]{Change{1, 99, depth, false}, 99}, replaces}, f); len(s.values) != 1 {
+	if s.take(record{Value[int]{Change{1, 99, depth, false, false}, 99}, replaces}, f); len(s.values) != 1 {
 		return errors.New("the next change does not end the race")
 	}
 	return nil

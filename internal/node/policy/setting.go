@@ -50,6 +50,7 @@ func (l *List) newSetting(s access.Setting, fence Fence, by *access.Caller, repl
 	request := sha256.Sum256(append(encodeValue(s), by.Name+"\n"+cmp.Or(fence.Key, rand.Text())...))
 	change := access.SettingChange{Setting: s, Change: latest.Change{Tag: binary.BigEndian.Uint64(request[:])}}
 	change.Replaces, change.Depth = replaced.Next()
+	change.Tentative = l.config.Format.On().Has(wire.TentativeSettings)
 	return encodeSetting(change, fence.IfMatch, l.makerOf(by, ""))
 }
 
@@ -79,19 +80,56 @@ func (l *List) offerSetting(ctx context.Context, request Request) (Outcome, erro
 	outcome := Outcome{ShutsOut: true, Version: latest.Changes{r.setting.Change}.Version()}
 	records := []record{r}
 	if err = l.admitSetting(ctx, r, by); err == errOvertaken {
-		// If a copy of this request has been taken, then that or what has replaced it may not be durable yet.
-		if outcome.Repeated = l.access.HasTaken(s.Key, r.setting.Tag); !outcome.Repeated {
-			return Outcome{}, errSettingChanged
-		}
-		records, err = l.recordsOf(l.access.Standing(s.Key))
+		outcome.Repeated = true
+		records, err = l.recordsForRepeat(r)
 	}
-	for i := 0; i < len(records) && err == nil; i++ {
-		var p progress
-		p, err = l.confirm(ctx, records[i], start, outcome.Repeated)
-		outcome.Waiting, outcome.record = outcome.Waiting|p.waiting, records[i].digest
+	if err == nil {
+		err = l.confirmSettings(ctx, records, start, &outcome)
+	}
+	if err == nil {
+		err = l.makeFinal(ctx, records, r.setting.Tag, &outcome)
 	}
 	outcome.Confirmed = err == nil
 	return outcome, err
+}
+
+// recordsForRepeat is for a request that has been overtaken. If that was by a copy of itself, then the copy, or what has replaced it,
+// may not be durable yet.
+func (l *List) recordsForRepeat(r record) ([]record, error) {
+	standing := l.access.Standing(r.setting.Key)
+	// Such a copy was never answered, and this may be a late one, so it must not get another chance.
+	hasGivenWay := func(c latest.Change) bool { return c.Tag == r.setting.Tag && !standing.Binds(c) }
+	if !l.access.HasTaken(r.setting.Key, r.setting.Tag) || len(r.fence.IfMatch) > 0 && slices.ContainsFunc(standing, hasGivenWay) {
+		return nil, errSettingChanged
+	}
+	return l.recordsOf(standing)
+}
+
+func (l *List) confirmSettings(ctx context.Context, records []record, start time.Time, outcome *Outcome) error {
+	outcome.Waiting = 0
+	for _, r := range records {
+		p, err := l.confirm(ctx, r, start, outcome.Repeated)
+		if outcome.Waiting, outcome.record = outcome.Waiting|p.waiting, r.digest; err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// makeFinal adds a request's second record, if its first is among some that have been confirmed. It needs no approver,
+// since it changes nothing that the first did not. A caller that has hung up may have made a later change, so it gets none.
+func (l *List) makeFinal(ctx context.Context, confirmed []record, tag uint64, outcome *Outcome) error {
+	i := slices.IndexFunc(confirmed, func(r record) bool { return r.setting.Tag == tag && r.setting.Tentative && !r.setting.Void })
+	if i < 0 {
+		return nil
+	}
+	first, change := confirmed[i], *confirmed[i].setting
+	change.Tentative = false
+	second, err := encodeSetting(change, first.fence.IfMatch, first.maker)
+	if err = cmp.Or(err, ctx.Err()); err != nil {
+		return err
+	}
+	return l.confirmSettings(ctx, []record{second}, time.Now(), outcome)
 }
 
 func (l *List) admitSetting(ctx context.Context, r record, by *access.Caller) error {
@@ -162,19 +200,18 @@ func (l *List) Matter(id string) (*MatterState, error) {
 }
 
 func (l *List) matterOf(standing latest.Changes) (*MatterState, error) {
-	records, err := l.recordsOf(standing)
+	records, err := l.recordsOf(slices.DeleteFunc(slices.Clone(standing), func(c latest.Change) bool { return !standing.Binds(c) }))
 	if len(records) == 0 {
 		return nil, err
 	}
 	first := records[0].setting
-	state, changes := &MatterState{Matter: first.Matter}, latest.Changes{first.Change}
+	state := &MatterState{Matter: first.Matter, Version: standing.Version()}
 	if first.Void {
 		state.Team, state.Conflict = nil, true
 	}
 	for _, r := range records[1:] {
-		state.Matter, changes = state.Narrowed(r.setting.Matter), append(changes, r.setting.Change)
+		state.Matter = state.Narrowed(r.setting.Matter)
 		state.Conflict = state.Conflict || !r.setting.Matter.Equal(first.Matter)
 	}
-	state.Version = changes.Version()
 	return state, nil
 }

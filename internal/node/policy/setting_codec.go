@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"strings"
 	"time"
 	"unsafe"
 
@@ -18,6 +19,9 @@ import (
 
 // settingPrefix begins the bytes of a setting, and of no JSON.
 const settingPrefix = 1
+
+// tentative begins the extension of such a change. It is the first field of a protobuf message, set to true.
+const tentative = "\x08\x01"
 
 func isSetting(encoded []byte) bool { return len(encoded) > 0 && encoded[0] == settingPrefix }
 
@@ -72,7 +76,11 @@ func encodeSetting(c access.SettingChange, ifMatch []string, by *maker) (record,
 	writeTexts(&w, by.Groups)
 	writeTexts(&w, by.Lifted)
 	w.Text(by.Restore)
-	w.EmptyExtension()
+	if c.Tentative {
+		w.Extension(tentative)
+	} else {
+		w.EmptyExtension()
+	}
 	return decodeRecord(w)
 }
 
@@ -122,7 +130,7 @@ func decodeSetting(r record) (record, error) {
 	}
 	r.setting, r.shutsOut, r.fence.IfMatch = c, true, in.texts()
 	r.maker = &maker{ID: in.text(), Name: in.text(), Issued: time.Unix(in.Int(), int64(in.Uint())), Groups: in.texts(), Lifted: in.texts(), Restore: in.text()}
-	if in.SkipExtension(); value.Err() != nil {
+	if c.Tentative = strings.HasPrefix(in.text(), tentative); value.Err() != nil {
 		in.Fail()
 	}
 	return r, in.End()

@@ -10,6 +10,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/identity/access"
 	"quillmesh.dev/quillmesh/internal/identity/auth"
 	"quillmesh.dev/quillmesh/internal/problem"
+	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 func matterOf(id string, m access.Matter) *access.Setting {
@@ -26,7 +27,7 @@ func teamOf(role auth.Role, names ...string) (team []access.TeamMember) {
 var administrator = &access.Caller{ID: "1", Name: "root", Issued: time.Unix(1, 0), Docs: []string{"*"}}
 
 func (n *network) setAcme(at string, m access.Matter, fence Fence) (Outcome, error) {
-	return n.lists[at].Offer(access.WithCaller(n.Context(), administrator), Request{Setting: matterOf("acme", m), Fence: fence})
+	return n.lists[at].Offer(access.WithCaller(n.Context(), administrator), Request{Setting: matterOf("acme", m), Fence: fence, LiftsRestriction: true})
 }
 
 func (n *network) mustSetAcme(at string, m access.Matter, fence Fence) Outcome {
@@ -61,7 +62,8 @@ func TestRacingSettingsLeaveTheStrictestUntilTheNext(t *testing.T) {
 		n.start(six...)
 		n.wantAcme(access.Matter{Team: teamOf(auth.Reader, "ann"), Restricted: true, Providers: []string{"y"}}, true, six...)
 		n.wantComplete(true, six...)
-		n.mustSetAcme("b1", access.Matter{Title: "Open"}, Fence{})
+		raced, _ := n.lists["b1"].Matter("acme")
+		n.mustSetAcme("b1", access.Matter{Title: "Open"}, Fence{IfMatch: []string{raced.Version}})
 		n.wantAcme(access.Matter{Title: "Open"}, false, six...)
 	})
 }
@@ -123,7 +125,8 @@ func TestASettingThatOutlivesItsMakerOpensNothing(t *testing.T) {
 		n.mustSetAcme("a1", closed, Fence{})
 		n.with(func() { n.cut["c1"] = true })
 		approver := n.lists["c1"]
-		late, _ := approver.newSetting(*matterOf("acme", access.Matter{Team: teamOf(auth.Editor, "eve")}), Fence{}, administrator)
+		late, _ := approver.newSetting(*matterOf("acme", access.Matter{Team: teamOf(auth.Editor, "eve")}), Fence{}, administrator,
+			approver.access.Standing(matterOf("acme", closed).Key))
 		approver.mu.Lock()
 		approver.add(late)
 		approver.mu.Unlock()
@@ -178,14 +181,14 @@ func TestADiskOfAnotherLineageOpensNoMatter(t *testing.T) {
 
 // fill saves matters with teams of eight, from 30,000 people.
 func fill(d *disk, from, to int) {
-	scratch := newList(Config{})
+	scratch := newList(Config{Format: new(wire.Switch)})
 	for i := from; i < to; i++ {
 		random := rand.New(rand.NewPCG(uint64(i), 0))
 		m := access.Matter{Title: fmt.Sprint("The sale of plot ", i), Client: fmt.Sprint("client-", i/10), Restricted: i%10 == 0}
 		for range 8 {
 			m.Team = append(m.Team, access.TeamMember{Name: fmt.Sprint("person", random.IntN(30_000)), Role: auth.Editor})
 		}
-		r, _ := scratch.newSetting(*matterOf(fmt.Sprint("matter-", i), m), Fence{Key: "k"}, administrator)
+		r, _ := scratch.newSetting(*matterOf(fmt.Sprint("matter-", i), m), Fence{Key: "k"}, administrator, nil)
 		d.values[string(r.key())] = r.encoded
 	}
 }

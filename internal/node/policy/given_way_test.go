@@ -1,0 +1,84 @@
+package policy
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/core/pool"
+	"quillmesh.dev/quillmesh/internal/identity/access"
+)
+
+// strictAndLax gives two values of each kind of setting. In a race the first would hold.
+func strictAndLax() (pairs [][2]access.Setting) {
+	price := func(rate int64) []access.Price { return []access.Price{{Counts: pool.Counts{Input: rate}}} }
+	for kind, pair := range map[access.Kind][2]access.Setting{
+		access.OfMatter: {{Matter: access.Matter{Restricted: true}}, {Matter: access.Matter{Team: teamOf("editor", "bob")}}},
+		access.OfFiling: {{FiledIn: "mistaken"}, {FiledIn: "meant"}},
+		access.OfCap:    {{Cap: 0}, {Cap: 50_000}},
+		access.OfPrices: {{Prices: price(300)}, {Prices: price(3)}},
+	} {
+		key := access.Key{Kind: kind, Name: "agent:x"}
+		pair[0].Key, pair[1].Key = key, key
+		pairs = append(pairs, pair)
+	}
+	return pairs
+}
+
+// inForce is all that follows from the settings called agent:x.
+func inForce(l *List) string {
+	const name = "agent:x"
+	table := l.Access()
+	matter, _ := l.Matter(name)
+	if matter != nil {
+		matter.Version = ""
+	}
+	return fmt.Sprint(matter, table.RoleOn(name, "bob", nil), table.TeamsOf("bob", nil), table.MattersOf(name), table.FilingOf(name),
+		table.Cap(name).Limit, table.Cap(name).Conflict, table.RatesAt(name, 1), table.Prices(name).Conflict)
+}
+
+// The network fails at each moment of a request in turn, and the client gives up. Two sites then take a later change, and the third heals last.
+func TestAChangeThatWasGivenUpNeverUndoesALaterOne(t *testing.T) {
+	for _, pair := range strictAndLax() {
+		for _, sites := range [][2]string{{"a1", "b1"}, {"b1", "c1"}, {"c1", "a1"}} { // where the later one is sent, and which heals last
+			for failAfter := 10 * time.Millisecond; failAfter < 400*time.Millisecond; failAfter += 40 * time.Millisecond {
+				run(t, three, func(n *network) { giveUpAndChange(n, pair, sites[0], sites[1], failAfter) })
+			}
+		}
+	}
+}
+
+func giveUpAndChange(n *network, pair [2]access.Setting, at, last string, failAfter time.Duration) {
+	ctx := access.WithCaller(n.Context(), administrator)
+	givenUp := Request{Setting: &pair[0], Fence: Fence{Key: "mistaken", IfMatch: []string{"0"}}}
+	n.with(func() { n.apart = map[string]bool{"a1": true, last: true, "b1": last != "c1"} }) // Only one approver hears of it.
+	time.AfterFunc(failAfter, func() { n.with(func() { n.cut["b1"], n.cut["c1"], n.cut["a1"] = true, true, true }) })
+	briefly, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	_, _ = n.lists["a1"].Offer(briefly, givenUp)
+	time.Sleep(time.Second)
+
+	n.with(func() { n.cut, n.apart = map[string]bool{last: true}, nil })
+	time.Sleep(3 * time.Second)
+	later := Fence{Key: "meant", IfMatch: []string{n.lists[at].access.Standing(pair[1].Key).Version()}}
+	if _, err := n.lists[at].Offer(ctx, Request{Setting: &pair[1], Fence: later, LiftsRestriction: true}); err != nil {
+		n.Fatal(err)
+	}
+	want := inForce(n.lists[at])
+	check := func(when string) {
+		time.Sleep(3 * time.Second)
+		for name, l := range n.lists {
+			if got := inForce(l); got != want {
+				n.Fatalf("after a failure at %v, and %s, %s has %s, and not %s", failAfter, when, name, got, want)
+			}
+		}
+	}
+	n.with(func() { n.cut = map[string]bool{} })
+	check("the heal")
+	_, _ = n.lists[last].Offer(ctx, givenUp)
+	check("a late copy")
+	n.stop(three...)
+	n.start(three...)
+	check("a restart")
+}
