@@ -89,6 +89,8 @@ type SpendRow struct {
 	// Cost is in millionths of the firm's currency. It leaves out the Unpriced tokens.
 	Cost     int64 `json:"cost"`
 	Unpriced int64 `json:"unpriced"`
+	// Hidden is only in the row with no names. It is that row's tokens in documents or matters that the caller may not see.
+	Hidden int64 `json:"hidden,omitempty"`
 }
 
 func (q SpendQuery) request(more url.Values) request {

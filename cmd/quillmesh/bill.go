@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -37,6 +38,7 @@ CSV gives costs in millionths.`,
 		if !bill.Final {
 			fmt.Fprintln(os.Stderr, "This bill is not final: more may yet be charged to the month.")
 		}
+		noteHidden(bill.Rows)
 		if !asCSV {
 			return printBill(bill, query.By)
 		}
@@ -50,6 +52,12 @@ CSV gives costs in millionths.`,
 	flags.StringVar(&query.Matter, "matter", "", "only what was charged in this matter")
 	// --csv gives output that a spreadsheet can read. Off because people read this; turn it on for the accounts. See journal/decisions/bills.md.
 	flags.BoolVar(&asCSV, "csv", false, "print CSV")
+}
+
+func noteHidden(rows []client.SpendRow) {
+	if slices.ContainsFunc(rows, func(row client.SpendRow) bool { return row.Hidden > 0 }) {
+		fmt.Fprintln(os.Stderr, "What was charged in documents or matters that you may not see is in the row with no names.")
+	}
 }
 
 func printBill(bill client.Bill, by string) error {

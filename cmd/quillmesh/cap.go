@@ -43,7 +43,11 @@ func printCaps(caps []client.Cap, err error) error {
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "CAP\tLIMIT\tUSED TODAY")
 	for _, c := range caps {
-		fmt.Fprintf(table, "%s\t%s\t%d%s\n", c.ID, capText(c.Limit), c.Used, raceNote(c.Conflict))
+		used := fmt.Sprint(c.Used)
+		if c.Partial {
+			used += " that you may see"
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s%s\n", c.ID, capText(c.Limit), used, raceNote(c.Conflict))
 	}
 	return table.Flush()
 }

@@ -56,6 +56,7 @@ func printSpend(ctx context.Context, c *client.Client, query client.SpendQuery) 
 	if err != nil {
 		return err
 	}
+	noteHidden(rows)
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
 	billedTo := func(matter, person string) string { // These columns are only for those who ask.
 		if !strings.Contains(query.By, "matter") && !strings.Contains(query.By, "for") {

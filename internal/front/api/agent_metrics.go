@@ -13,7 +13,7 @@ const namedAgents = 20
 // agentsWait is the longest that a page of metrics waits for a new sum, before it gives the last.
 const agentsWait = 250 * time.Millisecond
 
-// agentMetric adds up every document, so it would show what is done behind a wall. It needs the right that GET /v1/pool/usage does.
+// agentMetric shows what GET /v1/pool/usage does, and needs the same right.
 const agentMetric = poolMetrics + "agent_spent_tokens"
 
 var agentSpent = prometheus.NewDesc(agentMetric,
@@ -21,7 +21,7 @@ var agentSpent = prometheus.NewDesc(agentMetric,
 
 // agentMetrics lets an alert name an agent. Pages are collected one at a time, so it needs no lock.
 type agentMetrics struct {
-	*server
+	*agentReport
 	day     time.Time
 	largest []spender
 	summed  int64 // the pool's spent, when largest was last asked for
@@ -32,7 +32,7 @@ func (m *agentMetrics) Describe(out chan<- *prometheus.Desc) { out <- agentSpent
 
 // Collect reads no ledger while nothing is spent, so it wakes no idle shard.
 func (m *agentMetrics) Collect(out chan<- prometheus.Metric) {
-	day, spent, known := m.node.SpentToday()
+	day, spent, known := m.server.node.SpentToday()
 	if !known {
 		return
 	}
@@ -40,9 +40,9 @@ func (m *agentMetrics) Collect(out chan<- prometheus.Metric) {
 		m.day, m.largest = day, nil
 	}
 	if spent > 0 && (spent != m.summed || !m.settled) {
-		ctx, cancel := context.WithTimeout(m.life, agentsWait)
+		ctx, cancel := context.WithTimeout(m.server.life, agentsWait)
 		defer cancel()
-		if all, ok := m.agents.of(ctx, day, m.readAgents); ok {
+		if all, ok := m.on(ctx, day); ok {
 			m.largest, m.summed, m.settled = all[:min(len(all), namedAgents)], spent, spent == m.summed
 		}
 	}
@@ -53,11 +53,4 @@ func (m *agentMetrics) Collect(out chan<- prometheus.Metric) {
 		}
 	}
 	out <- prometheus.MustNewConstMetric(agentSpent, prometheus.GaugeValue, float64(max(spent, 0)), "")
-}
-
-// gatherer has the process's metrics, and this server's.
-func (s *server) gatherer() prometheus.Gatherer {
-	own := prometheus.NewRegistry()
-	own.MustRegister(&agentMetrics{server: s})
-	return prometheus.Gatherers{prometheus.DefaultGatherer, own}
 }

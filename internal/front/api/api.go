@@ -11,9 +11,12 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"quillmesh.dev/quillmesh/internal/front/conns"
 	"quillmesh.dev/quillmesh/internal/front/express"
+
 	"quillmesh.dev/quillmesh/internal/front/gateway"
+	"quillmesh.dev/quillmesh/internal/identity/access"
 	"quillmesh.dev/quillmesh/internal/identity/auth"
 	"quillmesh.dev/quillmesh/internal/identity/signon"
 	"quillmesh.dev/quillmesh/internal/node/memory"
@@ -61,7 +64,8 @@ type server struct {
 	wallsUnderWay *memory.Pool
 	largestBody   int // that one caller can find room for
 	members       *recent[[]member]
-	agents        *agentTotals
+	allAgents     *agentReport
+	openAgents    *agentReport // without the restricted matters
 	redlines      *slots.FairQueue
 	docLists      *slots.PerCaller
 	lifts         *slots.PerCaller
@@ -100,7 +104,6 @@ func assemble(ctx context.Context, n Node, table *dispatch.Table, debts gateway.
 		table:   table,
 		life:    ctx,
 		bodies:  n.Bodies(),
-		agents:  &agentTotals{},
 		huge:    newHugePacer(),
 		shed:    newShedding(n.Starved),
 		cursors: &rooms{byDoc: map[string]*room{}},
@@ -112,7 +115,8 @@ func assemble(ctx context.Context, n Node, table *dispatch.Table, debts gateway.
 	s.docLists, s.keeper = slots.NewPerCaller(1), versions.NewKeeper(s.bodies)
 	s.gateway = gateway.New(ctx, n.Site()+"/"+n.Name(), debts, n.Answers(), options.Providers)
 	s.audit = n.Audit()
-	s.metricsPages = newMetricsPages(s.gatherer())
+	s.metricsPages = newMetricsPages(prometheus.DefaultGatherer)
+	s.allAgents, s.openAgents = s.newAgentReport(nil), s.newAgentReport(access.Outsider)
 	s.members = &recent[[]member]{find: s.findMembers}
 	s.description = sync.OnceValues(s.encodeDescription)
 	s.mux, s.idRoutes = s.newMux(), idRoutesOf(s.routes())

@@ -29,10 +29,11 @@ type listedCap struct {
 	Day      time.Time `json:"day,omitzero"`
 	Used     int64     `json:"used" jsonschema:"what is spent or held today; for agent:*, by the agent under it that has used most"`
 	Conflict bool      `json:"conflict,omitzero" jsonschema:"changes have raced, and this is the lowest of them until the next"`
+	Partial  bool      `json:"partial,omitzero" jsonschema:"a wall or a restriction may keep some of it from the caller, so used has only the charges that the caller may see"`
 }
 
 func listedCapOf(state access.CapState, use tokens.CapUse) listedCap {
-	listed := listedCap{state.ID, nil, use.Day.UTC(), use.Used[state.ID], state.Conflict}
+	listed := listedCap{state.ID, nil, use.Day.UTC(), use.Used[state.ID], state.Conflict, false}
 	if state.Limit != tokens.NoLimit {
 		listed.Limit = &state.Limit
 	}
@@ -113,7 +114,11 @@ func (s *server) cap(c *call) error {
 		return err
 	}
 	c.setETag(state.Changes.Version())
-	return c.reply(capAnswer{listedCapOf(state, use), c.stale()})
+	listed := []listedCap{listedCapOf(state, use)}
+	if err := s.keepToVisibleUse(c, listed); err != nil {
+		return err
+	}
+	return c.reply(capAnswer{listed[0], c.stale()})
 }
 
 var capParameters = []parameter{freshParameter, {"used", "boolean", "false gives no day, and a used of 0, and so answers even if the site cannot tell that"}}
@@ -145,6 +150,9 @@ func (s *server) caps(c *call) error {
 	}
 	for _, state := range states {
 		answer.Caps = append(answer.Caps, listedCapOf(state, use))
+	}
+	if err := s.keepToVisibleUse(c, answer.Caps); err != nil {
+		return err
 	}
 	answer.Stale = c.stale()
 	return c.reply(answer)

@@ -20,8 +20,8 @@ const (
 
 // metricsPage is one collection, as Prometheus text.
 type metricsPage struct {
-	begun                    time.Time
-	public, private, byAgent []byte
+	begun           time.Time
+	public, private []byte
 }
 
 // metricsPages collects one page at a time, and shares it among all who were waiting.
@@ -51,19 +51,17 @@ func (m *metricsPages) since(ctx context.Context, oldest time.Time) (metricsPage
 	if err != nil {
 		return metricsPage{}, err
 	}
-	var public, private, byAgent bytes.Buffer
+	var public, private bytes.Buffer
 	for _, family := range families {
 		part := &public
-		if name := family.GetName(); name == agentMetric {
-			part = &byAgent
-		} else if strings.HasPrefix(name, poolMetrics) || name == latencyMetric {
+		if name := family.GetName(); strings.HasPrefix(name, poolMetrics) || name == latencyMetric {
 			part = &private
 		}
 		if _, err := expfmt.MetricFamilyToText(part, family); err != nil {
 			return metricsPage{}, err
 		}
 	}
-	m.latest = metricsPage{begun, public.Bytes(), private.Bytes(), byAgent.Bytes()}
+	m.latest = metricsPage{begun, public.Bytes(), private.Bytes()}
 	return m.latest, nil
 }
 
@@ -83,14 +81,18 @@ func (s *server) metrics(c *call) error {
 	if err != nil {
 		return err
 	}
+	var byAgent metricsPage
+	if trusted && who.permit(toReadAll, "") == nil {
+		if byAgent, err = s.agentsFor(who).pages.since(ctx, oldest); err != nil {
+			return err
+		}
+	}
 	c.w.Header().Set("Content-Type", string(expfmt.NewFormat(expfmt.TypeTextPlain)))
 	c.w.Header()["Cache-Control"] = noStore
 	c.w.Write(page.public)
 	if trusted {
 		c.w.Write(page.private)
 	}
-	if trusted && who.permit(toReadAll, "") == nil {
-		c.w.Write(page.byAgent)
-	}
+	c.w.Write(byAgent.private)
 	return nil
 }

@@ -8,6 +8,9 @@ import (
 	"strings"
 	"time"
 
+	"github.com/go-json-experiment/json"
+
+	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/core/setting"
 	"quillmesh.dev/quillmesh/internal/ops/admin"
 	"quillmesh.dev/quillmesh/internal/ops/spend"
@@ -78,6 +81,8 @@ type chargeAnswer struct {
 	Unknown    int64 `json:"unknown,omitzero" jsonschema:"charged without a usage from the provider"`
 
 	Cost *int64 `json:"cost,omitzero" jsonschema:"in millionths of the firm's currency, at the price when the call began; absent without a price or a usage"`
+
+	Hidden bool `json:"hidden,omitzero" jsonschema:"only in a last row, whose doc and id are empty: it adds up the charges that the caller may not see"`
 }
 
 var ledgerParameters = append(slices.Clone(dayParameters), freshParameter, endMarkParameter)
@@ -102,8 +107,11 @@ func (c *call) streamLedger(overruns bool) error {
 // writeLedger writes a chargeAnswer a line.
 func (c *call) writeLedger(q tokens.LedgerQuery, to io.Writer) error {
 	w := bufio.NewWriterSize(to, textPiece)
+	var hiddenTokens int64
+	var hidden pool.Money
 	q.Visit = func(charge tokens.Charge) error {
 		if c.who.access.HidesCharge(c.who.grant(), charge.Doc, charge.Matter) {
+			hiddenTokens, hidden = hiddenTokens+charge.Tokens, hidden.Plus(charge.Money())
 			return nil
 		}
 		_, err := w.Write(appendCharge(w.AvailableBuffer(), charge))
@@ -111,6 +119,17 @@ func (c *call) writeLedger(q tokens.LedgerQuery, to io.Writer) error {
 	}
 	if _, err := tokens.ChargesOp.Do(&c.req, q); err != nil {
 		return err
+	}
+	if hiddenTokens > 0 {
+		rest := chargeAnswer{Tokens: hiddenTokens, Hidden: true}
+		if hidden.Priced > 0 {
+			rest.Cost = &hidden.Cost
+		}
+		row, err := json.Marshal(rest)
+		if err != nil {
+			return err
+		}
+		w.Write(append(row, '\n')) // Flush reports a failure.
 	}
 	return w.Flush()
 }

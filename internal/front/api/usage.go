@@ -8,6 +8,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
+	"quillmesh.dev/quillmesh/internal/identity/auth"
+	"quillmesh.dev/quillmesh/internal/ops/dispatch"
 	"quillmesh.dev/quillmesh/internal/ops/spend"
 	"quillmesh.dev/quillmesh/internal/ops/tokens"
 )
@@ -15,7 +19,7 @@ import (
 type usageAnswer struct {
 	poolAnswer
 	Sites  []spender `json:"sites"`
-	Agents []spender `json:"agents" jsonschema:"the largest 1,000, by credential name, or without security by the writers of their edit IDs; may lag behind spent"`
+	Agents []spender `json:"agents" jsonschema:"the largest 1,000, by credential name, or without security by the writers of their edit IDs; may lag behind spent. Whoever is outside a restricted matter gets the charges of all such matters under no name"`
 }
 
 type spender struct {
@@ -41,13 +45,42 @@ func (s *server) usage(c *call) error {
 	if err != nil {
 		return err
 	}
-	agents, known := s.agents.of(ctx, pool.Day, s.readAgents)
+	agents, known := s.agentsFor(c.who).on(ctx, pool.Day)
 	answer := usageAnswer{poolAnswer: poolOf(pool), Agents: agents}
 	answer.Stale = answer.Stale || !known
 	for _, site := range slices.Sorted(maps.Keys(pool.SpentBySite)) {
 		answer.Sites = append(answer.Sites, spender{site, pool.SpentBySite[site]})
 	}
 	return c.reply(answer)
+}
+
+// agentReport is what each agent has spent, as one kind of reader may see it.
+type agentReport struct {
+	server *server
+	reader *auth.Grant // nil sees all
+	totals agentTotals
+	pages  *metricsPages
+}
+
+func (s *server) newAgentReport(reader *auth.Grant) *agentReport {
+	report, registry := &agentReport{server: s, reader: reader}, prometheus.NewRegistry()
+	registry.MustRegister(&agentMetrics{agentReport: report})
+	report.pages = newMetricsPages(registry)
+	return report
+}
+
+// agentsFor is for a caller who may read the whole pool's figures. Callers share two reports, since each costs a pass over the ledger.
+func (s *server) agentsFor(who caller) *agentReport {
+	if who.access.SeesEveryCharge(who.grant()) {
+		return s.allAgents
+	}
+	return s.openAgents
+}
+
+func (r *agentReport) on(ctx context.Context, day time.Time) (agents []spender, known bool) {
+	return r.totals.of(ctx, day, func(day time.Time) (map[string]int64, error) {
+		return r.server.spentBy(r.server.reading(r.server.life), day, tokens.SpendQuery{Reader: r.reader})
+	})
 }
 
 // agentTotals adds ledgers up by agent, one at a time.
@@ -97,11 +130,12 @@ func (t *agentTotals) of(ctx context.Context, day time.Time, read func(time.Time
 	return agents, known
 }
 
-func (s *server) readAgents(day time.Time) (spent map[string]int64, _ error) {
+// spentBy adds up, by agent, the day's charges that a query picks.
+func (s *server) spentBy(request *dispatch.Request, day time.Time, query tokens.SpendQuery) (spent map[string]int64, _ error) {
 	spent = map[string]int64{}
-	query := tokens.SpendQuery{Query: spend.Query{Days: []time.Time{day}, By: spend.Grouping{Agent: true}, Limit: csvPage}, Secure: s.Verifier != nil}
+	query.Query, query.Secure = spend.Query{Days: []time.Time{day}, By: spend.Grouping{Agent: true}, Limit: csvPage}, s.Verifier != nil
 	for {
-		page, err := tokens.SpendOp.Do(s.reading(s.life), query)
+		page, err := tokens.SpendOp.Do(request, query)
 		for _, row := range page.Rows {
 			if len(spent) >= countedAgents {
 				row.Agent = ""

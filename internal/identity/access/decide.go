@@ -148,15 +148,3 @@ func (t *Table) Readable(g *auth.Grant) Reach {
 	}
 	return r
 }
-
-// HidesCharge reports whether a ledger or a report must not name a document, or a matter, to a credential's holder.
-// Either may be "". A nil grant sees all.
-func (t *Table) HidesCharge(g *auth.Grant, doc, matter string) bool {
-	if g == nil {
-		return false
-	}
-	t.mu.RLock()
-	defer t.mu.RUnlock()
-	need, values := Need{Roles: auth.Roles, Administers: true}, t.settings.valuesOf(matter)
-	return t.decide(g, need, doc, t.enforcedWalls(g)) != Allowed || isRestricted(values) && !t.seesMatter(g, matter)
-}

@@ -42,6 +42,7 @@ type Row struct {
 	Split
 	Cost     int64 `json:"cost" jsonschema:"in millionths of the firm's currency: the sum of the charges' costs"`
 	Unpriced int64 `json:"unpriced" jsonschema:"the tokens that have no cost, for want of a price or a usage"`
+	Hidden   int64 `json:"hidden,omitzero" jsonschema:"only in the row with no names: its tokens that are in documents or matters which the caller may not see"`
 }
 
 // Split is the tokens of model calls, by kind.
@@ -97,6 +98,7 @@ func (r Row) BillCells() []string {
 type Charges struct {
 	Tokens, Count int64
 	AreMeasured   bool // by the gateway
+	AreHidden     bool // from the reader, so their Key is empty
 	Counts        pool.Counts
 	Money         pool.Money
 }
@@ -279,7 +281,7 @@ func inOrder(a, b Row) int { return cmp.Or(a.Day.Compare(b.Day), a.compare(b.Key
 
 func (r Row) plus(o Row) Row {
 	return Row{r.Day, r.Key, r.Tokens + o.Tokens, r.Charges + o.Charges, r.Measured + o.Measured, r.Declared + o.Declared, r.Split.plus(o.Split),
-		pool.AddCosts(r.Cost, o.Cost), r.Unpriced + o.Unpriced}
+		pool.AddCosts(r.Cost, o.Cost), r.Unpriced + o.Unpriced, r.Hidden + o.Hidden}
 }
 
 // firstRows adds up the rows with the lowest keys, and forgets the others as it goes.
@@ -298,6 +300,9 @@ func (f *firstRows) add(day time.Time, key Key, charges Charges) {
 		row.Measured, row.Split = charges.Tokens, SplitOf(charges.Tokens, charges.Counts)
 	} else {
 		row.Declared = charges.Tokens
+	}
+	if charges.AreHidden {
+		row.Hidden = charges.Tokens
 	}
 	f.rows[key] = row.plus(f.rows[key])
 	if len(f.rows) > 2*f.wanted {

@@ -16,6 +16,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/node/placement"
 	"quillmesh.dev/quillmesh/internal/ops/spend"
+	"quillmesh.dev/quillmesh/internal/problem"
 )
 
 // SpendQuery asks for a page of the sums of some days' charges.
@@ -25,7 +26,7 @@ type SpendQuery struct {
 	Month  time.Time // its first moment, if the days are AsOne
 	Secure bool      // an ID begins with its credential's name
 	Caller string    // for taking turns
-	// Reader, unless it is nil, gets no row that names a document or a matter which is kept from it.
+	// Reader, unless it is nil, gets all the charges that are kept from it in the row with no names.
 	Reader *auth.Grant
 }
 
@@ -42,6 +43,23 @@ func (q SpendQuery) Row(charge Charge, count int64) (key spend.Key, sum spend.Ch
 		Matter: cmp.Or(q.Only.Matter, key.Matter), For: key.For,
 	}
 	return key, spend.Charges{Tokens: charge.Tokens, Count: count, AreMeasured: charge.Call != "", Counts: charge.Counts, Money: charge.Money()}, key == only
+}
+
+var errFiltersHidden = problem.New(problem.Forbidden, "some of these charges are in documents or matters that you may not see, "+
+	"so they cannot be picked by agent or model: leave that filter out, and group by it")
+
+// hiddenRow is Row for charges that are kept from the reader. The answer never depends on their agent or their model,
+// except that an agent may know its own total.
+func (q SpendQuery) hiddenRow(charge Charge, count int64) (sum spend.Charges, wanted bool, _ error) {
+	picksOthers := q.Only.Model != "" || q.Only.Agent != "" && q.Only.Agent != q.Caller
+	if picksOthers {
+		q.Only.Agent, q.Only.Model = "", ""
+	}
+	_, sum, wanted = q.Row(charge, count)
+	if sum.AreHidden = true; wanted && picksOthers {
+		return sum, false, errFiltersHidden
+	}
+	return sum, wanted, nil
 }
 
 // SpenderOf names whoever used an ID. With security, that is the name of the only credentials that may
@@ -85,20 +103,28 @@ type spendOf struct {
 // spendHere has callers take turns, a day at a time.
 func (o *Ops) spendHere(ctx context.Context, q spendOf) (spend.Page, error) {
 	rights := o.node.Policy().Access()
-	hidesDoc := func(doc string) bool { return q.By.Doc && rights.HidesCharge(q.Reader, doc, "") }
-	hidesMatter := func(matter string) bool { return q.By.Matter && rights.HidesCharge(q.Reader, "", matter) }
+	if rights.SeesEveryCharge(q.Reader) {
+		q.Reader = nil
+	}
 	return q.Page(func(at time.Time, docs *spend.Documents, visit func(spend.Key, spend.Charges)) error {
-		docs.IsHidden = hidesDoc
+		docs.IsHidden = func(doc string) bool { return rights.HidesCharge(q.Reader, doc, "") }
 		day, err := o.dayAt(at)
 		if err != nil {
 			return err
 		}
 		count := func(sum dedup.Sum) error {
-			if key, charges, wanted := q.Row(chargeOf(sum.Charge), sum.Count); wanted && !hidesDoc(key.Doc) && !hidesMatter(key.Matter) {
+			charge := chargeOf(sum.Charge)
+			key, charges, wanted := q.Row(charge, sum.Count)
+			var refusal error
+			if rights.HidesCharge(q.Reader, charge.Doc, charge.Matter) {
+				key = spend.Key{}
+				charges, wanted, refusal = q.hiddenRow(charge, sum.Count)
+			}
+			if wanted {
 				charges.Money = sum.Worth
 				visit(key, charges)
 			}
-			return ctx.Err()
+			return cmp.Or(refusal, ctx.Err())
 		}
 		read := func(l *dedup.Ledger) error { return q.read(l, docs, count) }
 		if isInMonth := chargesInMonth(q.Month, at, o.node.Period()); q.AsOne && isInMonth != nil {
@@ -119,9 +145,9 @@ func (q SpendQuery) read(l *dedup.Ledger, docs *spend.Documents, visit func(dedu
 	switch {
 	case q.Only.Doc != "":
 		return l.Sums(dedup.Documents{First: q.Only.Doc, IsPast: func(doc string) bool { return doc > q.Only.Doc }}, visit)
-	case q.By.Doc:
+	case q.By.Doc && (q.Reader == nil || docs.First != ""): // The row with no names is a day's first, and any document may add to it.
 		return l.Sums(dedup.Documents{First: docs.First, IsPast: docs.IsPast}, visit)
-	case q.By.Matter, q.Only.Matter != "":
+	case q.By.Matter, q.Only.Matter != "", q.Reader != nil:
 		return l.Sums(dedup.Documents{}, visit)
 	}
 	return l.SumsBySpender(visit)

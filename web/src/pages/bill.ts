@@ -44,7 +44,7 @@ function describe({ rows, final }: { rows: SpendRow[]; final: boolean }): HTMLEl
     "table",
     {},
     h("thead", {}, h("tr", {}, ...["Matter", "Tokens", "Unpriced", "Cost"].map((head) => h("th", {}, head)))),
-    h("tbody", {}, ...rows.map((row) => line(row.matter ?? "In no matter", [row]))),
+    h("tbody", {}, ...rows.map((row) => line(row.matter ?? (row.hidden ? "In no matter that you may see" : "In no matter"), [row]))),
     h("tfoot", {}, line("Total", rows)),
   );
   const unpriced = "Unpriced tokens have no cost: an agent declared them, their call had no usage, or its model had no price.";

@@ -49,7 +49,7 @@ export function capsSection({ client, me }: Visit): HTMLElement {
         "tr",
         {},
         h("td", {}, nameOf(cap.id), cap.conflict && h("small", {}, " Two changes were made at once, and the lower holds.")),
-        h("td", {}, cap.id === eachAgent ? "" : number(cap.used)),
+        h("td", {}, cap.id === eachAgent ? "" : number(cap.used), cap.partial && h("small", {}, " that you may see")),
         h("td", {}, cap.limit === 0 ? "Paused" : cap.limit === null ? "None" : number(cap.limit)),
         h("td", {}, ...(mayChange ? buttons(cap) : [])),
       );

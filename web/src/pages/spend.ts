@@ -14,6 +14,7 @@ interface Row extends Partial<Record<Grouping, string>> {
   tokens: number;
   measured: number;
   declared: number;
+  hidden?: number;
 }
 
 interface Spend {
@@ -139,7 +140,7 @@ const colourOf = (place: number) => (place < hues.length ? `oklch(0.64 0.1 ${hue
 function partsOf(rows: Row[], by: Grouping): Part[] {
   const parts = new Map<string, Part>();
   for (const row of rows) {
-    const name = row[by] ?? (by === "model" ? "Declared by the agent" : "Unknown");
+    const name = row[by] ?? (row.hidden ? "Not shown to you" : by === "model" ? "Declared by the agent" : "Unknown");
     const part = parts.get(name) ?? { name, byDay: new Map(), total: 0 };
     part.byDay.set(row.day, row.tokens);
     part.total += row.tokens;
