@@ -175,11 +175,12 @@ func TestRequestsOfSeveralStepsShareOneDeadline(t *testing.T) {
 	defer stuck.Close()
 	r.url = stuck.URL
 	var requests sync.WaitGroup
-	for _, request := range []string{"POST /v1/docs/contract/replace", "PUT /v1/docs/contract/versions/a", "POST /v1/admin/revocations"} {
+	for _, request := range []string{"POST /v1/docs/contract/replace", "PUT /v1/docs/contract/versions/a"} {
 		requests.Go(func() {
 			r.want(request, `{"id":"AAAAAAAAAAAAAAAAAAAAAAAAAA","base":"v1","version":"v1","old":"Sale","new":""}`, 503)
 		})
 	}
+	requests.Go(func() { r.want("POST /v1/admin/revocations", `{"id":"AAAAAAAAAAAAAAAAAAAAAAAAAA"}`, 503) })
 	requests.Go(func() { r.want("POST /v1/docs/contract/reservations", `{"id":"a:2","tokens":1,"ttl_ms":1000}`, 503) })
 	requests.Go(func() { r.want("PUT /v1/docs/deed/docx", "a file", 503) })
 	requests.Go(func() {

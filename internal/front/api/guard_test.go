@@ -135,7 +135,7 @@ var endpoints = []endpoint{
 	{"DELETE /v1/docs/{doc}", "", "", "m"},
 	{"DELETE /v1/docs/{doc}/versions/{name}", "", "", "m"},
 	{"GET /v1/docs/{doc}/legal-hold", "", "", "m"},
-	{"PUT /v1/docs/{doc}/legal-hold", "", "", "m"},
+	{"PUT /v1/docs/{doc}/legal-hold", "", `{"held":true}`, "m"},
 	{"DELETE /v1/docs/{doc}/legal-hold", "", "", "m"},
 	{"POST /v1/docs/{doc}/openai/v1/chat/completions", "", `{"model":"m","messages":[]}`, "am"},
 	{"POST /v1/docs/{doc}/anthropic/v1/messages", "", `{"model":"m","messages":[]}`, "am"},

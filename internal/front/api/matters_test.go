@@ -357,7 +357,7 @@ func TestMattersKeepTheirOrderWithoutSecurity(t *testing.T) {
 		}
 	}
 	labtest.Stage(t, "two changes that race", func() bool {
-		race("/v1/matters/acme", `{"restricted":true}`, `{"providers":[]}`)
+		race("/v1/matters/acme", `{"restricted":true,"providers":["openai"]}`, `{"restricted":false,"providers":[]}`)
 		return strings.Contains(c.Do(c.Nodes[1], "", "GET /v1/matters/acme", "").Body, `"conflict":true`)
 	})
 	wantEverywhere(c.Nodes, "/v1/matters/acme", `"restricted":true,"providers":[],"conflict":true`)
@@ -365,12 +365,13 @@ func TestMattersKeepTheirOrderWithoutSecurity(t *testing.T) {
 	c.Want(200, c.Do(c.Nodes[2], "", "GET /v1/docs/letter", ""))
 
 	c.Isolate(c.Site(lab.Northmoor), lab.Silent)
-	if answer := c.Want(200, c.Do(c.Nodes[0], "", "PUT /v1/matters/acme", `{"title":"Sale"}`)); !strings.Contains(answer.Body, `"waiting":["northmoor"]`) {
+	const open = `"restricted":false,"providers":["openai"]`
+	if answer := c.Want(200, c.Do(c.Nodes[0], "", "PUT /v1/matters/acme", `{"title":"Sale",`+open+"}")); !strings.Contains(answer.Body, `"waiting":["northmoor"]`) {
 		t.Error(answer)
 	}
-	c.Want(503, c.Once(c.Nodes[2], "", "PUT /v1/matters/acme", `{"title":"Lost"}`))
+	c.Want(503, c.Once(c.Nodes[2], "", "PUT /v1/matters/acme", `{"title":"Lost",`+open+"}"))
 	c.Heal()
-	wantEverywhere(c.Nodes, "/v1/matters/acme?fresh=true", `"title":"Sale","client":"","team":[],"restricted":false,"stale"`)
+	wantEverywhere(c.Nodes, "/v1/matters/acme?fresh=true", `"title":"Sale","client":"","team":[],`+open+`,"stale"`)
 	c.Nodes[2].Kill()
 	if err := errors.Join(c.Nodes[2].Wipe(), c.Nodes[2].Start()); err != nil {
 		t.Fatal(err)
