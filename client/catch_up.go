@@ -21,6 +21,6 @@ func (c *Client) CatchUp(ctx context.Context, doc, since, after string, own ...E
 		After string `json:"after,omitempty"`
 		Own   []Edit `json:"own,omitempty"`
 	}{since, after, own}
-	err = c.call(ctx, request{method: http.MethodPost, path: docPath(doc) + "/catch-up", body: body}, &answer)
+	err = c.call(ctx, request{method: http.MethodPost, path: docPath(doc) + "/catch-up", body: body, leavesDocument: true}, &answer)
 	return answer, err
 }

@@ -97,7 +97,7 @@ func TestAClientReadsOnAfterItsOwnVersionWasGivenUp(t *testing.T) {
 	if _, err := c.Read(t.Context(), "d", ReadOptions{After: "v9"}); Code(err) != VersionTooOld {
 		t.Error("a version that the caller named gives", err)
 	}
-	s.expect(t, "a w:1", "a after=v9", "a fresh=true", "a after=v9")
+	s.expect(t, "a w:1", "a after=v9", "a fresh=true", "a after=v9&fresh=true")
 }
 
 func TestParagraphsThatWereAddedAreKnownOnceTheirBaseIsTooOld(t *testing.T) {
@@ -107,13 +107,14 @@ func TestParagraphsThatWereAddedAreKnownOnceTheirBaseIsTooOld(t *testing.T) {
 	}
 }
 
-func TestAWriteWithNoVersionAsksNoMoreOfItsOwnNode(t *testing.T) {
+// Its URL may stand for all the sites.
+func TestAWriteWithNoVersionIsReadFreshEvenAtTheSameURL(t *testing.T) {
 	c, s := play(t, at("v1"))
 	c.Edit(t.Context(), "d", Edit{})
 	c.IfMatch(`"1"`).SetTitle(t.Context(), "d", "Lease")
 	c.Read(t.Context(), "d", ReadOptions{})
 	c.Find(t.Context(), "", "", 1)
-	s.expect(t, "a w:1", "a ", "a after=v1", "a limit=1")
+	s.expect(t, "a w:1", "a ", "a fresh=true", "a fresh=true&limit=1")
 }
 
 func TestAStringThatIsCutWithinACharacterIsRefused(t *testing.T) {
@@ -165,7 +166,7 @@ func TestReadsIncludeOurWrites(t *testing.T) {
 	edit("v0")
 	read()
 	read()
-	s.expect(t, "a w:1", "a w:2", "a after=v2", "a w:3", "a w:4", "a after=v5", "b fresh=true", "b after=v6")
+	s.expect(t, "a w:1", "a w:2", "a after=v2", "a w:3", "a w:4", "a fresh=true", "b fresh=true", "b after=v6")
 }
 
 func TestAWatchResumesElsewhere(t *testing.T) {

@@ -79,7 +79,7 @@ func (c *Client) write(ctx context.Context, doc, base string, attempt func(node 
 	err = c.retryFor(ctx, doc, func(node string) (err error) {
 		ack, err = attempt(node)
 		if err == nil {
-			c.wrote(doc, node, base, ack.Version)
+			c.wrote(doc, base, ack.Version)
 			c.learnOwner(doc, node, ack.Owner)
 		}
 		return err

@@ -134,7 +134,7 @@ func (c *Client) call(ctx context.Context, r request, answer any) error {
 	return c.retry(ctx, func(node string) error {
 		err := c.callAt(ctx, node, r, answer)
 		if doc := r.changedDocument(); err == nil && doc != "" {
-			c.wrote(doc, node, "", "")
+			c.wrote(doc, "", "")
 		}
 		return err
 	})

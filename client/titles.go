@@ -62,15 +62,8 @@ func (c *Client) List(ctx context.Context, after string, limit int) (names []str
 
 func (c *Client) find(ctx context.Context, query url.Values, after string, limit int) (page DocPage, err error) {
 	maps.Copy(query, numbers(map[string]int{"limit": limit}))
-	err = c.retry(ctx, func(node string) error {
-		asked := setIfAny(maps.Clone(query), "after", after)
-		read := c.includeWrites(listOfDocuments, node, asked)
-		err := c.callAt(ctx, node, request{method: http.MethodGet, path: "/v1/docs", query: asked}, &page)
-		if err == nil {
-			read("")
-		}
-		return err
-	})
+	c.includeWrites(listOfDocuments, setIfAny(query, "after", after))
+	err = c.call(ctx, request{method: http.MethodGet, path: "/v1/docs", query: query}, &page)
 	return page, err
 }
 

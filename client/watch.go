@@ -128,10 +128,12 @@ func (w *watch) note(event Event) {
 
 // follow returns nil when the caller has had enough, or a nearer node is back.
 func (w *watch) follow(ctx context.Context, node string) error {
-	if err := w.client.awaitWrites(ctx, w.doc, node); err != nil {
+	written, err := w.client.versionWithWrites(ctx, w.doc, node)
+	if err != nil {
 		return err
 	}
-	stream, err := w.client.open(ctx, node, request{method: http.MethodGet, path: docPath(w.doc) + "/watch", query: w.query()})
+	query := setIfAny(w.query(), "after", written)
+	stream, err := w.client.open(ctx, node, request{method: http.MethodGet, path: docPath(w.doc) + "/watch", query: query})
 	if Code(err) == VersionTooOld && w.since != "" && w.part == nil {
 		w.since = ""
 		return w.follow(ctx, node)

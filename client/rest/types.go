@@ -92,16 +92,16 @@ type Beneath struct {
 }
 
 type BudgetAnswer struct {
-	Limit      *int64    `json:"limit,omitzero"`       // the document's tokens a day; no cap if null or absent
-	AgentLimit *int64    `json:"agent_limit,omitzero"` // each agent's tokens a day in this document; no cap if null or absent
+	Limit      *int64    `json:"limit,omitzero"`       // the document's tokens a day; null removes the cap, and so does leaving it out under If-Match
+	AgentLimit *int64    `json:"agent_limit,omitzero"` // each agent's tokens a day in this document; null removes the cap, and so does leaving it out under If-Match
 	Day        time.Time `json:"day"`
 	Used       *int64    `json:"used,omitzero"` // what the document has spent or holds today
 	Stale      bool      `json:"stale"`
 }
 
 type BudgetLimits struct {
-	Limit      *int64 `json:"limit,omitzero"`       // the document's tokens a day; no cap if null or absent
-	AgentLimit *int64 `json:"agent_limit,omitzero"` // each agent's tokens a day in this document; no cap if null or absent
+	Limit      *int64 `json:"limit,omitzero"`       // the document's tokens a day; null removes the cap, and so does leaving it out under If-Match
+	AgentLimit *int64 `json:"agent_limit,omitzero"` // each agent's tokens a day in this document; null removes the cap, and so does leaving it out under If-Match
 }
 
 type CapAnswer struct {
@@ -110,6 +110,7 @@ type CapAnswer struct {
 	Day      time.Time `json:"day,omitzero"`
 	Used     int64     `json:"used"`              // what is spent or held today; for agent:*, by the agent under it that has used most
 	Conflict bool      `json:"conflict,omitzero"` // changes have raced, and this is the lowest of them until the next
+	Partial  bool      `json:"partial,omitzero"`  // a wall or a restriction may keep some of it from the caller, so used has only the charges that the caller may see
 	Stale    bool      `json:"stale"`
 }
 
@@ -165,6 +166,7 @@ type ChargeAnswer struct {
 	Output     int64     `json:"output,omitzero"`
 	Unknown    int64     `json:"unknown,omitzero"` // charged without a usage from the provider
 	Cost       *int64    `json:"cost,omitzero"`    // in millionths of the firm's currency, at the price when the call began; absent without a price or a usage
+	Hidden     bool      `json:"hidden,omitzero"`  // only in a last row, whose doc and id are empty: it adds up the charges that the caller may not see
 }
 
 type ClauseAnswer struct {
@@ -516,6 +518,10 @@ type LegalHoldAnswer struct {
 	Held bool `json:"held"` // while it is, the document and its named versions cannot be erased, and its history does not expire
 }
 
+type LegalHoldRequest struct {
+	Held *bool `json:"held,omitzero"` // only true; DELETE lifts a hold
+}
+
 type LegalHoldState struct {
 	Held  bool `json:"held"` // while it is, the document and its named versions cannot be erased, and its history does not expire
 	Stale bool `json:"stale,omitzero"`
@@ -561,6 +567,7 @@ type ListedCap struct {
 	Day      time.Time `json:"day,omitzero"`
 	Used     int64     `json:"used"`              // what is spent or held today; for agent:*, by the agent under it that has used most
 	Conflict bool      `json:"conflict,omitzero"` // changes have raced, and this is the lowest of them until the next
+	Partial  bool      `json:"partial,omitzero"`  // a wall or a restriction may keep some of it from the caller, so used has only the charges that the caller may see
 }
 
 type ListedCredential struct {
@@ -654,8 +661,8 @@ type MatterSettings struct {
 	Title      string       `json:"title,omitzero"`
 	Client     string       `json:"client,omitzero"`
 	Team       []TeamMember `json:"team,omitzero"`
-	Restricted bool         `json:"restricted,omitzero"` // nobody outside the team may read its documents
-	Providers  *[]string    `json:"providers,omitzero"`  // those that its documents' model calls may go to; all if absent
+	Restricted *bool        `json:"restricted,omitzero"` // nobody outside the team may read its documents; only false lifts that
+	Providers  *[]string    `json:"providers,omitzero"`  // those that its documents' model calls may go to; all if absent, which needs If-Match if it has a list
 }
 
 type MattersAnswer struct {
@@ -1322,10 +1329,11 @@ type SpendRow struct {
 	Input      int64     `json:"input"`    // a model's input, without what was cached
 	CacheRead  int64     `json:"cache_read"`
 	CacheWrite int64     `json:"cache_write"`
-	Output     int64     `json:"output"`   // with the model's reasoning
-	Unknown    int64     `json:"unknown"`  // charged for a model call without a usage from its provider
-	Cost       int64     `json:"cost"`     // in millionths of the firm's currency: the sum of the charges' costs
-	Unpriced   int64     `json:"unpriced"` // the tokens that have no cost, for want of a price or a usage
+	Output     int64     `json:"output"`          // with the model's reasoning
+	Unknown    int64     `json:"unknown"`         // charged for a model call without a usage from its provider
+	Cost       int64     `json:"cost"`            // in millionths of the firm's currency: the sum of the charges' costs
+	Unpriced   int64     `json:"unpriced"`        // the tokens that have no cost, for want of a price or a usage
+	Hidden     int64     `json:"hidden,omitzero"` // only in the row with no names: its tokens that are in documents or matters which the caller may not see
 }
 
 type Spender struct {
@@ -1580,7 +1588,7 @@ type UsageAnswer struct {
 	Overrun     int64     `json:"overrun,omitzero"`     // what providers billed for this day's calls beyond their holds and all headroom; it is not in spent
 	Unrecovered int64     `json:"unrecovered,omitzero"` // the overruns of all days that have yet to be made up for, by withholding as many tokens
 	Sites       []Spender `json:"sites"`
-	Agents      []Spender `json:"agents"` // the largest 1,000, by credential name, or without security by the writers of their edit IDs; may lag behind spent
+	Agents      []Spender `json:"agents"` // the largest 1,000, by credential name, or without security by the writers of their edit IDs; may lag behind spent. Whoever is outside a restricted matter gets the charges of all such matters under no name
 }
 
 type VersionsAnswer struct {

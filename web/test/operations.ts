@@ -1,5 +1,7 @@
 // Has one client do the operations that are named, for internal/check/clients. With none, it lists them.
+import assert from "node:assert";
 import { openAsBlob } from "node:fs";
+import type { WatchEvent } from "../src/api/protocol";
 import { Client } from "../src/client/client";
 
 type Scene = Record<"credential" | "doc" | "first" | "base" | "listed" | "file", string> & { urls: string[] };
@@ -7,6 +9,18 @@ type Scene = Record<"credential" | "doc" | "first" | "base" | "listed" | "file",
 const { urls, credential, doc, first, base, listed, file }: Scene = JSON.parse(process.env.SCENE ?? '{"urls":[]}');
 const client = new Client({ urls, credential, name: "root" });
 const [review, negotiation, path] = [client.review(doc), client.negotiation(doc), `/v1/docs/${doc}`];
+
+const withBothEdits = "Pay now in 60 days.";
+
+async function firstWatched(): Promise<string | undefined> {
+  const stop = new AbortController();
+  let text: string | undefined;
+  const receive = (events: WatchEvent[]) => {
+    for (const event of events) if (event.type === "reset") stop.abort((text ??= event.data.text));
+  };
+  await client.watch(doc, () => undefined, receive, stop.signal).catch(() => {});
+  return text;
+}
 
 const operations: Record<string, () => Promise<unknown>> = {
   createDocument: () => client.create(`${doc}-new`),
@@ -46,6 +60,8 @@ const operations: Record<string, () => Promise<unknown>> = {
   revoke: () => client.revoke({ name: doc }),
 
   read: () => client.read(doc),
+  readOwn: async () => assert.equal((await client.read(doc)).text, withBothEdits),
+  watchOwn: async () => assert.equal(await firstWatched(), withBothEdits),
   readSlice: () => client.slice(doc, { from: 0, to: 3 }),
   listTurns: () => negotiation.turns(),
   listSuggestions: () => review.suggestions().next(),

@@ -10,6 +10,11 @@ from quillmesh import Client
 SCENE = json.loads(os.environ.get("SCENE", "{}"))
 DOC, BASE = SCENE.get("doc"), SCENE.get("base")
 
+
+def shows_both_edits(text: str) -> None:
+    assert text == "Pay now in 60 days.", text
+
+
 OPERATIONS: dict[str, Callable[[Client], object]] = {
     "createDocument": lambda c: c.create_document(f"{DOC}-new"),
     "edit": lambda c: c.edit(DOC, base=BASE, patches=[{"at": 4, "insert": "now "}]),
@@ -28,6 +33,8 @@ OPERATIONS: dict[str, Callable[[Client], object]] = {
     ),
     "refile": lambda c: c.refile(DOC, DOC),
     "read": lambda c: c.read(DOC),
+    "readOwn": lambda c: shows_both_edits(c.read(DOC)["text"]),
+    "watchOwn": lambda c: shows_both_edits(next(c.watch(DOC)).text),
     "outline": lambda c: c.outline(DOC),
     "search": lambda c: c.search(DOC, q="Pay"),
     "readClause": lambda c: c.read_clause(DOC, from_=0, to=3),

@@ -1,6 +1,7 @@
 package clients
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"os"
@@ -99,6 +100,17 @@ func goCalls(ctx context.Context, c *client.Client, f facts) map[string]func() e
 		"revoke":   func() error { return c.Revoke(ctx, client.Revocation{Name: doc}) },
 		"editStructure": func() error {
 			return failure(c.Operate(ctx, doc, client.Operating{Base: base, Operations: []client.Operation{{Op: "add_note", At: 3, Text: "Net."}}}))
+		},
+
+		"readOwn": func() error {
+			d, err := c.Read(ctx, doc, whole)
+			return cmp.Or(err, checkHasBothEdits(d.Text))
+		},
+		"watchOwn": func() error {
+			for event, err := range c.Watch(ctx, doc, "") {
+				return cmp.Or(err, checkHasBothEdits(event.Text))
+			}
+			return ctx.Err()
 		},
 
 		"read":    func() error { return failure(c.Read(ctx, doc, whole)) },

@@ -71,7 +71,7 @@ func TestWhatACallerMayNotSeeIsInOneRowWithNoNames(t *testing.T) {
 		}
 	}
 	wantWhole := func(who, path string, total, hidden int) {
-		month := "&month=" + c.Want(200, ask(c.Admin, "GET /v1/pool", "")).Day[:len("2027-01")]
+		month := "&month=" + c.Want(200, ask(c.Admin, "GET /v1/pool", "")).Day.UTC().Format("2006-01")
 		for _, by := range []string{"day", "doc", "agent", "matter", "agent,model,for", "doc,agent,matter", "agent" + month, "doc" + month} {
 			if got, gotHidden := sumOf(who, path+"by="+by); got != total || gotHidden != hidden {
 				t.Errorf("%sby=%s adds up to %d with %d hidden, and not to %d with %d", path, by, got, gotHidden, total, hidden)

@@ -1,7 +1,10 @@
 package api
 
 import (
+	"context"
+
 	"quillmesh.dev/quillmesh/internal/front/mcp"
+	"quillmesh.dev/quillmesh/internal/ops/docs"
 )
 
 const (
@@ -12,7 +15,7 @@ const (
 
 // serveMCP keeps a message within its credential's bounds, of which the MCP library knows nothing.
 func (s *server) serveMCP() func(*call) error {
-	handler := mcp.NewHandler(s, answerWithin)
+	handler := mcp.NewHandler(s, s.isStale, answerWithin)
 	return func(c *call) error {
 		var b body
 		defer s.release(&b)
@@ -26,4 +29,10 @@ func (s *server) serveMCP() func(*call) error {
 		defer cancel()
 		return handler.Serve(ctx, c.w, c.r, b.bytes, c.chargeAnswer)
 	}
+}
+
+// isStale reports whether a read of a document or, for "", of them all would now be marked as stale.
+func (s *server) isStale(ctx context.Context, doc string) bool {
+	age, err := docs.StalenessOp.Do(s.reading(ctx), docs.StalenessQuery{Doc: doc})
+	return err == nil && stalenessOf(age).Stale
 }

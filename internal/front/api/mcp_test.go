@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -166,7 +167,7 @@ func TestMCPAnswersBatchesAndBadJSONInItsOwnTerms(t *testing.T) {
 
 // mcpOver serves MCP with no bounds, over a stand-in for the API.
 func mcpOver(api http.Handler, patience time.Duration) http.HandlerFunc {
-	handler := mcp.NewHandler(api, patience)
+	handler := mcp.NewHandler(api, func(context.Context, string) bool { return false }, patience)
 	return func(w http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)
 		handler.Serve(r.Context(), w, r, body, func(int) error { return nil })

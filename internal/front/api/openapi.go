@@ -48,6 +48,7 @@ var (
 	actorParameters = []parameter{{"author", "string", "who does this, for the history; with security on, only the credential's name"}}
 	watchParameters = []parameter{
 		{"since", "string", "the version to start from; without it a reset comes first. The header Last-Event-ID takes its place, or that of at"},
+		{"after", "string", "a version that the site must have before the stream starts, and so one that a reset includes"},
 		{"from", "integer", "the start of a range to follow, in code points; its events then have from, and their offsets count from there"},
 		{"to", "integer", "the end of that range"},
 		{"at", "string", "the version that from and to refer to; the newest if absent. It cannot go with since"},

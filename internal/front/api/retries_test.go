@@ -87,7 +87,9 @@ var writesByRoute = map[string]func(d *staged) []write{
 	"revert": func(d *staged) []write {
 		return []write{d.post("/revert", `"author":"root","since":"2001-01-01T00:00:00Z"`)}
 	},
-	"reserve":  func(d *staged) []write { return []write{d.post("/reservations", `"tokens":5`)} },
+	"reserve": func(d *staged) []write {
+		return []write{{"POST " + d.path + "/reservations", `{"id":"root:first","tokens":5}`}}
+	},
 	"sendTurn": func(d *staged) []write { return []write{d.post("/turns", `"as":"Us","against":"none"`)} },
 	"restoreEdit": func(d *staged) []write {
 		return []write{{"POST /v1/admin/restore/" + d.doc + "/edits", d.post("", `"author":"ann","patches":[{"at":0,"insert":"x"}]`).body}}

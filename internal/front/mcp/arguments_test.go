@@ -1,6 +1,7 @@
 package mcp
 
 import (
+	"context"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -16,7 +17,7 @@ func TestHalfOfASurrogatePairIsRefused(t *testing.T) {
 	})
 	w, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/mcp", nil)
 	r.Header = http.Header{"Content-Type": {"application/json"}, "Accept": {"application/json, text/event-stream"}}
-	err := NewHandler(api, time.Minute).Serve(t.Context(), w, r, []byte(call), func(int) error { return nil })
+	err := NewHandler(api, func(context.Context, string) bool { return false }, time.Minute).Serve(t.Context(), w, r, []byte(call), func(int) error { return nil })
 	if err != nil || !strings.Contains(w.Body.String(), "surrogate") {
 		t.Error(w.Body, err)
 	}

@@ -31,10 +31,13 @@ const addressHeader = "Quillmesh-Remote-Address"
 // Handler serves MCP over HTTP, without sessions.
 type Handler struct{ library http.Handler }
 
+// IsStale reports whether a read of a document or, for "", of them all would now be marked as stale.
+type IsStale func(ctx context.Context, doc string) bool
+
 // NewHandler returns one whose tools call api within the process.
-func NewHandler(api http.Handler, patience time.Duration) Handler {
+func NewHandler(api http.Handler, isStale IsStale, patience time.Duration) Handler {
 	server := newServer(func(r *sdk.CallToolRequest) (*client.Client, error) {
-		inProcess := &http.Client{Transport: transport{api, r.Extra.Header.Get(addressHeader)}}
+		inProcess := &http.Client{Transport: transport{api, isStale, r.Extra.Header.Get(addressHeader)}}
 		return client.New(client.Config{URLs: []string{"http://node"}, Credential: credentialOf(r), HTTP: inProcess})
 	}, patience)
 	return Handler{sdk.NewStreamableHTTPHandler(func(*http.Request) *sdk.Server { return server.Server }, &sdk.StreamableHTTPOptions{
@@ -160,6 +163,7 @@ func messagesOf(r *http.Request, body []byte) (messages []json.RawMessage, isBat
 // transport answers a client's requests by calling a handler.
 type transport struct {
 	handler http.Handler
+	isStale IsStale
 	from    string // the address of the tool's caller, for the audit log
 }
 
@@ -171,6 +175,7 @@ func (t transport) RoundTrip(r *http.Request) (*http.Response, error) {
 		served <- problem.Surviving(func() error {
 			request := r.Clone(r.Context())
 			request.RemoteAddr = t.from
+			t.includeEarlierCalls(request)
 			t.handler.ServeHTTP(w, request)
 			return nil
 		})
@@ -183,6 +188,23 @@ func (t transport) RoundTrip(r *http.Request) (*http.Response, error) {
 		return &http.Response{StatusCode: w.status, Header: w.header, Body: io.NopCloser(&w.Buffer), Request: r}, nil
 	case <-r.Context().Done():
 		return nil, &client.Error{Status: http.StatusServiceUnavailable, Code: string(problem.Overloaded), Detail: "this site did not answer in time"}
+	}
+}
+
+// includeEarlierCalls makes a read fresh. There are no sessions, so the caller's last edit may have gone to any site.
+// A site that could only refuse such a read gives what it has, and says that it is stale.
+func (t transport) includeEarlierCalls(r *http.Request) {
+	query := r.URL.Query()
+	if r.Method != http.MethodGet || query.Has("at") || query.Has("fresh") {
+		return
+	}
+	doc := ""
+	if rest, isAboutDocument := strings.CutPrefix(r.URL.Path, "/v1/docs/"); isAboutDocument {
+		doc, _, _ = strings.Cut(rest, "/")
+	}
+	if !t.isStale(r.Context(), doc) {
+		query.Set("fresh", "true")
+		r.URL.RawQuery = query.Encode()
 	}
 }
 

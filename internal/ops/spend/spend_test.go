@@ -74,7 +74,7 @@ func TestAPageThatIsOutOfTimeEndsWithItsDay(t *testing.T) {
 		page, _ := q.Page(ledger)
 		pages, q.After = append(pages, page.Rows), page.Next
 	}
-	want := [][]Row{{{days[0], Key{}, 3, 1, 0, 3, Split{}, 0, 3}}, nil, {{days[2], Key{}, 3, 1, 0, 3, Split{}, 0, 3}}}
+	want := [][]Row{{{days[0], Key{}, 3, 1, 0, 3, Split{}, 0, 3, 0}}, nil, {{days[2], Key{}, 3, 1, 0, 3, Split{}, 0, 3, 0}}}
 	if !slices.EqualFunc(pages, want, slices.Equal) {
 		t.Errorf("the pages are %v, want %v", pages, want)
 	}

@@ -162,5 +162,8 @@ func (l shardLedger) sum(ctx context.Context, day pool.Day, read func(*dedup.Led
 		}
 		err = read(newer.Charges)
 	}
+	if err == errFiltersHidden {
+		return err
+	}
 	return l.checkWhole(err)
 }

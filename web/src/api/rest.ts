@@ -116,10 +116,10 @@ export interface Beneath {
 }
 
 export interface BudgetAnswer {
-  /** each agent's tokens a day in this document; no cap if null or absent */
+  /** each agent's tokens a day in this document; null removes the cap, and so does leaving it out under If-Match */
   agent_limit?: number;
   day: string;
-  /** the document's tokens a day; no cap if null or absent */
+  /** the document's tokens a day; null removes the cap, and so does leaving it out under If-Match */
   limit?: number;
   stale: boolean;
   /** what the document has spent or holds today */
@@ -127,9 +127,9 @@ export interface BudgetAnswer {
 }
 
 export interface BudgetLimits {
-  /** each agent's tokens a day in this document; no cap if null or absent */
+  /** each agent's tokens a day in this document; null removes the cap, and so does leaving it out under If-Match */
   agent_limit?: number;
-  /** the document's tokens a day; no cap if null or absent */
+  /** the document's tokens a day; null removes the cap, and so does leaving it out under If-Match */
   limit?: number;
 }
 
@@ -141,6 +141,8 @@ export interface CapAnswer {
   id: string;
   /** null if there is none */
   limit: number | null;
+  /** a wall or a restriction may keep some of it from the caller, so used has only the charges that the caller may see */
+  partial?: boolean;
   stale: boolean;
   /** what is spent or held today; for agent:*, by the agent under it that has used most */
   used: number;
@@ -204,6 +206,8 @@ export interface ChargeAnswer {
   doc: string;
   /** the model call's header Quillmesh-For */
   for?: string;
+  /** only in a last row, whose doc and id are empty: it adds up the charges that the caller may not see */
+  hidden?: boolean;
   id: string;
   /** a model call has this and the next four, which add up to tokens */
   input?: number;
@@ -670,6 +674,11 @@ export interface LegalHoldAnswer {
   held: boolean;
 }
 
+export interface LegalHoldRequest {
+  /** only true; DELETE lifts a hold */
+  held?: boolean;
+}
+
 export interface LegalHoldState {
   /** while it is, the document and its named versions cannot be erased, and its history does not expire */
   held: boolean;
@@ -725,6 +734,8 @@ export interface ListedCap {
   id: string;
   /** null if there is none */
   limit: number | null;
+  /** a wall or a restriction may keep some of it from the caller, so used has only the charges that the caller may see */
+  partial?: boolean;
   /** what is spent or held today; for agent:*, by the agent under it that has used most */
   used: number;
 }
@@ -840,9 +851,9 @@ export interface MatterAnswer {
 
 export interface MatterSettings {
   client?: string;
-  /** those that its documents' model calls may go to; all if absent */
+  /** those that its documents' model calls may go to; all if absent, which needs If-Match if it has a list */
   providers?: string[];
-  /** nobody outside the team may read its documents */
+  /** nobody outside the team may read its documents; only false lifts that */
   restricted?: boolean;
   team?: TeamMember[];
   title?: string;
@@ -1659,6 +1670,8 @@ export interface SpendRow {
   doc?: string;
   /** the header Quillmesh-For of model calls */
   for?: string;
+  /** only in the row with no names: its tokens that are in documents or matters which the caller may not see */
+  hidden?: number;
   /** a model's input, without what was cached */
   input: number;
   /** that the document was in when it was charged */
@@ -1992,7 +2005,7 @@ export interface TurnsAnswer {
 }
 
 export interface UsageAnswer {
-  /** the largest 1,000, by credential name, or without security by the writers of their edit IDs; may lag behind spent */
+  /** the largest 1,000, by credential name, or without security by the writers of their edit IDs; may lag behind spent. Whoever is outside a restricted matter gets the charges of all such matters under no name */
   agents: Spender[];
   day: string;
   held: number;

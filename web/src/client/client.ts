@@ -56,10 +56,8 @@ export interface RangeOptions {
 /** A write, with an `id` only if it is being sent again. */
 type Unnumbered<Write> = Omit<Write, "id"> & { id?: string };
 
-/** Beyond so many unrelated versions, one fresh read is quicker than asking after each. */
-const mostVersions = 4;
-/** Stands for a write whose answer had no version. It is a list that is too long. */
-const unknownVersions = () => Array<string>(mostVersions + 1).fill("");
+/** Stands for writes that no known version includes. Like any list of several, it takes a fresh read. */
+const unknownVersions = () => ["", ""];
 /** The least wait after a node has shed a request. */
 const shedMs = 250;
 const homeEveryMs = 30_000;
@@ -440,17 +438,12 @@ export class Client {
 
   /** The query for a list that includes all that this client has written to a document. */
   afterOwnWrites(doc: string): Query {
-    const written = this.written.get(doc) ?? [];
-    return written.length > 1 ? { fresh: true } : { afterOwn: written[0] };
+    return queryIncluding(this.written.get(doc) ?? [], "afterOwn");
   }
 
-  /** A list that is too long means "read afresh", which covers any versions left out of it. */
   private noteWritten(doc: string, version?: string, base?: string): void {
-    const known = this.written.get(doc) ?? [];
-    this.written.set(
-      doc,
-      !version || known.length > mostVersions ? unknownVersions() : [...known.filter((other) => other !== base), version],
-    );
+    const hasEarlier = (this.written.get(doc) ?? []).every((other) => other === base || other === version);
+    this.written.set(doc, version && hasEarlier ? [version] : unknownVersions());
   }
 
   async read(doc: string, { after, signal, ...query }: ReadOptions = {}): Promise<Reading> {
@@ -471,14 +464,14 @@ export class Client {
     ask: (link: Link, query: Query) => Promise<T>,
     signal?: AbortSignal,
   ): Promise<T> {
-    const versions = named ?? this.written.get(doc) ?? [];
-    return this.persist(async (link) => ask(link, await reachAllButLast(link, doc, versions, named ? "after" : "afterOwn")), signal);
+    const query = named ? queryIncluding(named, "after") : this.afterOwnWrites(doc);
+    return this.persist((link) => ask(link, query), signal);
   }
 
-  /** A watch cannot ask for a version to be included, so its node is asked first. */
-  private async reachOwnWrites(link: Link, doc: string): Promise<void> {
-    const written = this.written.get(doc);
-    if (written) await link.json(docPath(doc), { query: { ...(await reachAllButLast(link, doc, written, "afterOwn")), to: 0 } });
+  /** A version that includes all that this client has written to a document, if it has written any. */
+  private async versionWithWrites(link: Link, doc: string): Promise<string | undefined> {
+    if (!this.written.has(doc)) return undefined;
+    return (await link.json<Reading>(docPath(doc), { query: { ...this.afterOwnWrites(doc), to: 0 } })).version;
   }
 
   /**
@@ -489,8 +482,9 @@ export class Client {
     return this.persist(async (link) => {
       const parser = new EventParser();
       // A node sends its status every second, so a longer silence is a dead connection.
-      const call = { query: { since: own(since), cursors: true }, patienceMs: 4000, overdueMs: overdueInWatchMs };
-      if (!call.query.since) await this.reachOwnWrites(link, doc);
+      const query: Query = { since: own(since), cursors: true };
+      if (!query.since) query.after = await this.versionWithWrites(link, doc);
+      const call = { query, patienceMs: 4000, overdueMs: overdueInWatchMs };
       for await (const text of link.stream(`${docPath(doc)}/watch`, call, signal)) {
         this.failures = 0;
         const events = parser.feed(text);
@@ -508,10 +502,10 @@ export class Client {
     let place = { ...range };
     return this.persist(async (link) => {
       const parser = new EventParser();
-      await this.reachOwnWrites(link, doc);
+      const after = await this.versionWithWrites(link, doc);
       for await (const text of link.stream(
         `${docPath(doc)}/watch`,
-        { query: place, patienceMs: 4000, overdueMs: overdueInWatchMs },
+        { query: { ...place, after }, patienceMs: 4000, overdueMs: overdueInWatchMs },
         signal,
       )) {
         this.failures = 0;
@@ -686,11 +680,9 @@ export class Client {
   }
 }
 
-/** Has a node wait for versions, and gives the query that makes it wait for the rest. Its text never goes backwards, so each in turn is enough. */
-async function reachAllButLast(link: Link, doc: string, versions: string[], as: "after" | "afterOwn"): Promise<Query> {
-  if (versions.length > mostVersions) return { fresh: true };
-  for (const version of versions.slice(0, -1)) await link.json(docPath(doc), { query: { [as]: version, to: 0 } });
-  return { [as]: versions.at(-1) };
+/** One address may stand for all the sites, so the whole condition goes in the one request. */
+function queryIncluding(versions: string[], as: "after" | "afterOwn"): Query {
+  return versions.length > 1 ? { fresh: true } : { [as]: versions[0] };
 }
 
 /** The length of a range after an event, in code points. */

@@ -131,6 +131,7 @@ CapAnswer = TypedDict("CapAnswer", {
     "day": NotRequired[str],
     "id": str,
     "limit": int | None,
+    "partial": NotRequired[bool],
     "stale": bool,
     "used": int,
 })
@@ -144,6 +145,7 @@ ListedCap = TypedDict("ListedCap", {
     "day": NotRequired[str],
     "id": str,
     "limit": int | None,
+    "partial": NotRequired[bool],
     "used": int,
 })
 
@@ -286,6 +288,7 @@ ChargeAnswer = TypedDict("ChargeAnswer", {
     "cost": NotRequired[int],
     "doc": str,
     "for": NotRequired[str],
+    "hidden": NotRequired[bool],
     "id": str,
     "input": NotRequired[int],
     "matter": NotRequired[str],
@@ -784,6 +787,10 @@ ItemToCheck = TypedDict("ItemToCheck", {
 
 LegalHoldAnswer = TypedDict("LegalHoldAnswer", {
     "held": bool,
+})
+
+LegalHoldRequest = TypedDict("LegalHoldRequest", {
+    "held": NotRequired[bool],
 })
 
 LegalHoldState = TypedDict("LegalHoldState", {
@@ -1419,6 +1426,7 @@ SpendRow = TypedDict("SpendRow", {
     "declared": int,
     "doc": NotRequired[str],
     "for": NotRequired[str],
+    "hidden": NotRequired[int],
     "input": int,
     "matter": NotRequired[str],
     "measured": int,

@@ -3,12 +3,12 @@ from collections.abc import Callable, Generator, Iterator
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from itertools import chain
-from typing import Literal, NotRequired, TypedDict
+from typing import Literal, NotRequired, TypedDict, cast
 
 import httpx
 from httpx_sse import EventSource
 
-from .api import EditPatch
+from .api import EditPatch, ReadAnswer
 from .errors import Refused
 from .homing import Homing
 from .nodes import Nodes
@@ -77,11 +77,12 @@ class Watch:
 
     def _connect(self, node: str) -> tuple[str, ExitStack, Iterator[Event]]:
         """Waits for the first event, so that a stream which ends at once is a failure like any other."""
-        if self.version is None or self.has_written():  # Once the node has every acknowledged edit, so has a reset.
-            self.nodes.send("GET", node, self.path, {"to": 0, "fresh": True}, None)
         query: dict[str, object] = {"since": self.version}
         if self.span:
             query = {"at": self.version, "from": self.span[0], "to": self.span[1]}
+        if self.version is None or self.has_written():  # One URL may stand for all the sites, so the watch names it.
+            newest = self.nodes.send("GET", node, self.path, {"to": 0, "fresh": True}, None)
+            query["after"] = cast(ReadAnswer, newest)["version"]
         try:
             with ExitStack() as connection:
                 stream = self.nodes.open("GET", node, f"{self.path}/watch", query, None, is_watch=True)
