@@ -29,7 +29,8 @@ func TestAFieldInTheWrongCaseIsRefusedAndAnUnknownOneIgnored(t *testing.T) {
 		if a := send(request.field); !strings.Contains(a.body, "bad_request") || !strings.Contains(a.body, "write the field") {
 			t.Errorf("%s with %s: %d %s", request.call, request.field, a.status, a.body)
 		}
-		if a := send("colour"); a.status >= 300 || strings.Contains(a.body, "bad_request") {
+		isSetting := strings.HasPrefix(request.call, "PUT ") // It refuses every unknown field.
+		if a := send("colour"); (a.status >= 300 || strings.Contains(a.body, "bad_request")) != isSetting {
 			t.Errorf("%s with an unknown field: %d %s", request.call, a.status, a.body)
 		}
 	}

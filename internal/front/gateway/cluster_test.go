@@ -295,7 +295,7 @@ func testBudgets(f firm) {
 	if budget := f.do(2, f.Admin, "GET /v1/docs/budget/budget", ""); budget.Used != limit {
 		f.Error(budget.Body)
 	}
-	f.Want(200, f.do(1, f.Admin, "PUT /v1/docs/budget/budget", `{"limit": null}`))
+	f.Want(200, f.do(1, f.Admin, "PUT /v1/docs/budget/budget", `{"limit": null, "agent_limit": null}`))
 	f.Want(200, edit(0, "a", 2, limit))
 }
 
