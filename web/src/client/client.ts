@@ -56,10 +56,8 @@ export interface RangeOptions {
 /** A write, with an `id` only if it is being sent again. */
 type Unnumbered<Write> = Omit<Write, "id"> & { id?: string };
 
-/** Beyond so many unrelated versions, one fresh read is quicker than asking after each. */
-const mostVersions = 4;
-/** Stands for a write whose answer had no version. It is a list that is too long. */
-const unknownVersions = () => Array<string>(mostVersions + 1).fill("");
+/** Stands for writes that no known version includes. Like any list of several, it takes a fresh read. */
+const unknownVersions = () => ["", ""];
 /** The least wait after a node has shed a request. */
 const shedMs = 250;
 const homeEveryMs = 30_000;
@@ -89,6 +87,18 @@ const idOf = (call?: Call) => ((call?.body as { id?: string } | undefined)?.id ?
 /** Gives a call a key, which all its attempts share, and the version that it may replace. */
 function fenced(call: Call, ifMatch?: string): Call {
   return { ...call, headers: { ...call.headers, "Idempotency-Key": randomText(24), ...(ifMatch && { "If-Match": ifMatch }) } };
+}
+
+/** The fields of a setting that restrict while they are there. */
+type Limits = { etag?: string; limit?: number | null; agent_limit?: number | null; providers?: string[] | null };
+
+/** Refuses to lift a limit that the caller has not seen. A node would take the version that the client has found for consent. */
+function refuseLeftOut(present: Limits, sent: Limits = {}): void {
+  const given = { ...sent, providers: sent.providers ?? undefined };
+  const field = (["limit", "agent_limit", "providers"] as const).find((name) => present[name] != null && given[name] === undefined);
+  if (!field) return;
+  const detail = `Leaving ${field} out would lift what is set, so nothing was changed. Give it, or pass the ETag that you read as ifMatch.`;
+  throw new Problem(428, "precondition_required", detail);
 }
 
 /**
@@ -157,18 +167,27 @@ export class Client {
   /**
    * Changes a setting at the path where it is read: a title, a budget, a legal hold or the limit. `ifMatch` is the ETag of the version to replace,
    * by default the present one. The refusal `changed` means that it has changed since. So a call that was given up never undoes a later one.
+   * Only with `ifMatch` does it lift a limit or a list of providers by leaving that out.
    */
   async changeSetting<T>(path: string, call: Call, ifMatch?: string, signal?: AbortSignal): Promise<T> {
-    return this.call(path, fenced(call, ifMatch ?? (await this.etagOf(path, signal))), signal);
+    if (ifMatch === undefined) {
+      const present = await this.readSetting<Limits>(path, signal, { used: false }).catch((error) => {
+        if (isFinal(error) && error.code === "no_such_matter") return { etag: neverSet };
+        throw error;
+      });
+      refuseLeftOut(present, call.body as Limits | undefined);
+      ifMatch = present.etag;
+    }
+    return this.call(path, fenced(call, ifMatch), signal);
   }
 
   private async etagOf(path: string, signal?: AbortSignal): Promise<string> {
     return (await this.readSetting(path, signal)).etag;
   }
 
-  private async readSetting<T>(path: string, signal?: AbortSignal): Promise<T & { etag: string }> {
+  private async readSetting<T>(path: string, signal?: AbortSignal, query?: Query): Promise<T & { etag: string }> {
     let etag = noVersion;
-    const setting = await this.call<T>(path, { query: { fresh: true }, onETag: (read) => (etag = read) }, signal);
+    const setting = await this.call<T>(path, { query: { ...query, fresh: true }, onETag: (read) => (etag = read) }, signal);
     return { ...setting, etag };
   }
 
@@ -239,13 +258,8 @@ export class Client {
   }
 
   /** Creates a matter, or replaces all its settings. It is for an administrator. `ifMatch` is as for `changeSetting`, or `neverSet` only to create. */
-  async setMatter(id: string, settings: MatterSettings, ifMatch?: string): Promise<Waiting> {
-    const path = `${mattersPath}/${idInPath(id)}`;
-    ifMatch ??= await this.etagOf(path).catch((error) => {
-      if (isFinal(error) && error.code === "no_such_matter") return neverSet;
-      throw error;
-    });
-    return this.changeSetting(path, { method: "PUT", body: settings }, ifMatch);
+  setMatter(id: string, settings: MatterSettings, ifMatch?: string): Promise<Waiting> {
+    return this.changeSetting(`${mattersPath}/${idInPath(id)}`, { method: "PUT", body: settings }, ifMatch);
   }
 
   /** Says which matter a document is in. */
@@ -424,17 +438,12 @@ export class Client {
 
   /** The query for a list that includes all that this client has written to a document. */
   afterOwnWrites(doc: string): Query {
-    const written = this.written.get(doc) ?? [];
-    return written.length > 1 ? { fresh: true } : { afterOwn: written[0] };
+    return queryIncluding(this.written.get(doc) ?? [], "afterOwn");
   }
 
-  /** A list that is too long means "read afresh", which covers any versions left out of it. */
   private noteWritten(doc: string, version?: string, base?: string): void {
-    const known = this.written.get(doc) ?? [];
-    this.written.set(
-      doc,
-      !version || known.length > mostVersions ? unknownVersions() : [...known.filter((other) => other !== base), version],
-    );
+    const hasEarlier = (this.written.get(doc) ?? []).every((other) => other === base || other === version);
+    this.written.set(doc, version && hasEarlier ? [version] : unknownVersions());
   }
 
   async read(doc: string, { after, signal, ...query }: ReadOptions = {}): Promise<Reading> {
@@ -455,14 +464,14 @@ export class Client {
     ask: (link: Link, query: Query) => Promise<T>,
     signal?: AbortSignal,
   ): Promise<T> {
-    const versions = named ?? this.written.get(doc) ?? [];
-    return this.persist(async (link) => ask(link, await reachAllButLast(link, doc, versions, named ? "after" : "afterOwn")), signal);
+    const query = named ? queryIncluding(named, "after") : this.afterOwnWrites(doc);
+    return this.persist((link) => ask(link, query), signal);
   }
 
-  /** A watch cannot ask for a version to be included, so its node is asked first. */
-  private async reachOwnWrites(link: Link, doc: string): Promise<void> {
-    const written = this.written.get(doc);
-    if (written) await link.json(docPath(doc), { query: { ...(await reachAllButLast(link, doc, written, "afterOwn")), to: 0 } });
+  /** A version that includes all that this client has written to a document, if it has written any. */
+  private async versionWithWrites(link: Link, doc: string): Promise<string | undefined> {
+    if (!this.written.has(doc)) return undefined;
+    return (await link.json<Reading>(docPath(doc), { query: { ...this.afterOwnWrites(doc), to: 0 } })).version;
   }
 
   /**
@@ -473,8 +482,9 @@ export class Client {
     return this.persist(async (link) => {
       const parser = new EventParser();
       // A node sends its status every second, so a longer silence is a dead connection.
-      const call = { query: { since: own(since), cursors: true }, patienceMs: 4000, overdueMs: overdueInWatchMs };
-      if (!call.query.since) await this.reachOwnWrites(link, doc);
+      const query: Query = { since: own(since), cursors: true };
+      if (!query.since) query.after = await this.versionWithWrites(link, doc);
+      const call = { query, patienceMs: 4000, overdueMs: overdueInWatchMs };
       for await (const text of link.stream(`${docPath(doc)}/watch`, call, signal)) {
         this.failures = 0;
         const events = parser.feed(text);
@@ -492,10 +502,10 @@ export class Client {
     let place = { ...range };
     return this.persist(async (link) => {
       const parser = new EventParser();
-      await this.reachOwnWrites(link, doc);
+      const after = await this.versionWithWrites(link, doc);
       for await (const text of link.stream(
         `${docPath(doc)}/watch`,
-        { query: place, patienceMs: 4000, overdueMs: overdueInWatchMs },
+        { query: { ...place, after }, patienceMs: 4000, overdueMs: overdueInWatchMs },
         signal,
       )) {
         this.failures = 0;
@@ -670,11 +680,9 @@ export class Client {
   }
 }
 
-/** Has a node wait for versions, and gives the query that makes it wait for the rest. Its text never goes backwards, so each in turn is enough. */
-async function reachAllButLast(link: Link, doc: string, versions: string[], as: "after" | "afterOwn"): Promise<Query> {
-  if (versions.length > mostVersions) return { fresh: true };
-  for (const version of versions.slice(0, -1)) await link.json(docPath(doc), { query: { [as]: version, to: 0 } });
-  return { [as]: versions.at(-1) };
+/** One address may stand for all the sites, so the whole condition goes in the one request. */
+function queryIncluding(versions: string[], as: "after" | "afterOwn"): Query {
+  return versions.length > 1 ? { fresh: true } : { [as]: versions[0] };
 }
 
 /** The length of a range after an event, in code points. */
