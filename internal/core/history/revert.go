@@ -9,6 +9,7 @@ import (
 	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/structure/clash"
 	"quillmesh.dev/quillmesh/internal/core/structure/read"
 	"quillmesh.dev/quillmesh/internal/core/structure/rewrite"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
@@ -30,6 +31,10 @@ const (
 type Undoing struct {
 	trail *sheet.Trail
 	alone mesh.Vector // Nobody else has changed anything since.
+	// Overruled names the paragraphs that others have deleted with some of that work in them, if only to put them elsewhere.
+	Overruled []sheet.ID
+	// latest names the edits of that work which nobody else's has followed.
+	latest []string
 }
 
 // Plan takes that work back, in a new plan on the sheet of that version. It takes out what the author has inserted, and puts back what
@@ -43,6 +48,7 @@ func (u Undoing) Plan(p *sheet.Plan) (*sheet.Plan, error) {
 	}
 	rewrite.TakeBackInNotes(p, u.trail)
 	read.ForgetRacesSince(p, u.alone)
+	clash.Forget(p, u.latest)
 	all := p.Patches()
 	needed := slices.DeleteFunc(slices.Clone(all), func(patch text.Patch) bool {
 		return patch.Insert != "" && patch.Delete <= len(patch.Insert) && patch.Insert == p.Base().Text(patch.At, patch.At+patch.Delete)
@@ -88,7 +94,7 @@ func (r *Reader) Undo(work Work, afford func(bytes int) error) (Undoing, error) 
 	if reached != r.Version().Sum() {
 		f.trail, f.alone = sheet.NewTrail(), r.Version()
 	}
-	return Undoing{f.trail, f.alone}, errors.Join(err, scanErr)
+	return Undoing{f.trail, f.alone, f.overruled, f.latest}, errors.Join(err, scanErr)
 }
 
 // A follower goes forwards through the edits, and gives each to a trail.
@@ -105,6 +111,8 @@ type follower struct {
 	laterCopies map[sheet.Deed][]sheet.Deed
 	trail       *sheet.Trail
 	alone       mesh.Vector // see Undoing
+	overruled   []sheet.ID  // likewise
+	latest      []string    // likewise
 	changes     []sheet.Change
 	bytes       int
 	old         oldText
@@ -254,6 +262,21 @@ func (f *follower) visit(s span, trace []byte) (err error) {
 			return baseOf == entry && base != nil && base[e.Site] < e.Number
 		},
 	}
+	var ends []sheet.Paragraph
+	endsOf := noEntry
+	other.Overrules = func(c sheet.Change, at int) {
+		if c.Deleted < 2 || !hasEntry() {
+			return
+		}
+		if endsOf != entry {
+			u := words.undoable(entry)
+			replaced, _ := sheet.DecodeReplaced(u.before) // An edit of an old format names no paragraphs.
+			ends, endsOf = replaced.DeletedEnds(u.since), entry
+		}
+		if i, _ := slices.BinarySearchFunc(ends, at, func(end sheet.Paragraph, at int) int { return end.To - at }); i < len(ends) && ends[i].To < c.At+c.Deleted {
+			f.overruled = append(f.overruled, ends[i].ID())
+		}
+	}
 	f.steps.decode(trace)
 	reached := s.from
 	for i := 0; i < len(f.steps.list) && err == nil; i++ {
@@ -265,12 +288,12 @@ func (f *follower) visit(s span, trace []byte) (err error) {
 		case entry == noEntry:
 			f.trail.PassKnowing(f.changes, other)
 		case !needed:
-			f.alone = reached
+			f.alone, f.latest = reached, nil
 			f.trail.PassKnowing(f.changes, other)
 		case f.isOwn(words.heading(entry)) && f.isIn(f.Within, deed) && !f.isRestored(deed):
 			err = f.take(words.undoable(entry), deed, before)
 		default:
-			f.alone = reached
+			f.alone, f.latest = reached, nil
 			f.pass(words.undoable(entry), deed, before, other)
 		}
 		if bytes := f.trail.Stretches() * bytesPerStretch; err == nil && bytes > f.afforded+1<<20 {
@@ -318,6 +341,7 @@ func appendChanges(changes []sheet.Change, effects []effect, p *parted) []sheet.
 
 func (f *follower) take(u undoable, deed sheet.Deed, before mesh.Vector) error {
 	f.attribute(deed, u.UnixMS)
+	f.latest = append(f.latest, u.ID)
 	removed := u.removedWords()
 	if f.bytes += len(removed) + len(u.before); f.bytes > maxRestoreBytes {
 		return ErrTooMuch

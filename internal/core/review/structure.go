@@ -5,6 +5,7 @@ import (
 	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/structure/clash"
 	"quillmesh.dev/quillmesh/internal/core/structure/rewrite"
 	"quillmesh.dev/quillmesh/internal/core/text"
 )
@@ -49,6 +50,13 @@ func (s *Suggestion) Plan(base *sheet.Sheet, key uint64) *sheet.Plan {
 		for _, g := range slices.Backward(s.Guards) {
 			g.Tracked.Accept(p, g.replaced().From, g.replaced().To)
 		}
+		clash.NoteAccepted(p, s.ID, s.Guards[0].replaced().From)
+		if len(s.Guards) > 1 {
+			for _, m := range rewrite.MovesIn(p) {
+				rewrite.CarryComments(p, m)
+				clash.NoteCopied(p, m.Was.From, m.Is.From)
+			}
+		}
 	default:
 		return s.planUnstated(p)
 	}
@@ -91,6 +99,9 @@ func (s *Suggestion) planUnstated(p *sheet.Plan) *sheet.Plan {
 		written = append(written, patches...)
 	}
 	p = rewrite.ApplyAlong(p, written, trimmed)
+	if s.Mode != Settle && len(trimmed) == 1 {
+		rewrite.KeepCommentsOfRetyped(p, trimmed[0])
+	}
 	s.restoreOldCells(p)
 	return p
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"unicode/utf8"
 
+	"quillmesh.dev/quillmesh/internal/core/figure"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -96,16 +97,30 @@ type Guard struct {
 	lostAnEnd bool // Its first or last character has been deleted, though another may stand for it.
 }
 
-// GuardOf guards the words that a patch replaces, or the two neighbours of a pure insert. It is given the length of the text, and a way to read it.
+// GuardOf guards the words that a patch replaces, or the two neighbours of a pure insert, and the rest of any figure that it changes.
+// It is given the length of the text, and a way to read it.
 func GuardOf(p text.Patch, length int, slice func(from, to int) string) Guard {
 	g := Guard{Range: Range{p.At, p.At + p.Delete}}
 	if p.Delete == 0 {
 		g.AtStart, g.AtEnd = p.At == 0, p.At == length
 		g.Range = Range{max(p.At-1, 0), min(p.At+1, length)}
 	}
+	g.Range = g.withFigures(p, length, slice)
 	g.Words = slice(g.From, g.To)
 	g.Patches = []text.Patch{{At: p.At - g.From, Delete: p.Delete, Insert: p.Insert}}
 	return g
+}
+
+// CutsFigure reports whether a patch changes only a part of one.
+func CutsFigure(p text.Patch, slice func(from, to int) string) bool {
+	head, tail := figure.CutIn(slice, p.At, p.At+p.Delete, p.Insert)
+	return head+tail != ""
+}
+
+// withFigures widens a range to the ends of the figures that a patch changes in part.
+func (r Range) withFigures(p text.Patch, length int, slice func(from, to int) string) Range {
+	head, tail := figure.CutIn(func(from, to int) string { return slice(from, min(to, length)) }, p.At, p.At+p.Delete, p.Insert)
+	return Range{min(r.From, p.At-utf8.RuneCountInString(head)), max(r.To, p.At+p.Delete+utf8.RuneCountInString(tail))}
 }
 
 // Guards is GuardOf for each of an edit's patches.

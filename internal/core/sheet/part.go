@@ -8,6 +8,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"quillmesh.dev/quillmesh/internal/core/figure"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
@@ -15,7 +16,7 @@ import (
 // Part is what a plan does to one range of its base. It can be done again on any sheet that still has those characters,
 // wherever they lie there, and so it is what a suggestion keeps.
 type Part struct {
-	// From and To hold all that it deletes, repaints or places an object on, and the two neighbours of a pure insert.
+	// From and To hold all that it deletes, repaints or places an object on, the two neighbours of a pure insert, and the rest of any figure that it changes.
 	From, To int
 	// Patches have offsets that count from From.
 	Patches []text.Patch
@@ -23,6 +24,16 @@ type Part struct {
 	Effect string
 
 	names []string // of the paragraphs, objects and ranges that it takes away or brings
+}
+
+// Paragraphs names those whose ends it takes away or brings, or whose properties it sets.
+func (p Part) Paragraphs() (ids []ID) {
+	for _, name := range p.names {
+		if id, isParagraph := strings.CutPrefix(name, propertyPrefix); isParagraph {
+			ids = append(ids, ID(id))
+		}
+	}
+	return ids
 }
 
 // effect has offsets that count from its part's start: in the base, but for the new places of objects.
@@ -103,6 +114,8 @@ func (p *Plan) patchChanges(patches []text.Patch) (changes []*partBuilder) {
 		if patch.Delete == 0 {
 			c.from, c.to = max(patch.At-1, 0), min(patch.At+1, p.Base().Len())
 		}
+		head, tail := figure.CutIn(p.Base().Text, patch.At, patch.At+patch.Delete, patch.Insert)
+		c.from, c.to = min(c.from, patch.At-utf8.RuneCountInString(head)), max(c.to, patch.At+patch.Delete+utf8.RuneCountInString(tail))
 		for run := range p.Base().source.Runs(patch.At, patch.At+patch.Delete) {
 			c.name(run.Look)
 		}

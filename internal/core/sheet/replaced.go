@@ -85,6 +85,19 @@ func (p *Plan) ReplacedIn(overlaid *Sheet) (r Replaced) {
 	return r
 }
 
+// DeletedEnds gives the paragraphs whose ends it deleted, in order, with only To and their marks. The changes are as for Trail.Take.
+func (r Replaced) DeletedEnds(since []Change) (ends []Paragraph) {
+	survivors := survivorsOf(since)
+	for _, span := range r.deleted {
+		if mark, _ := splitMark(span.Look); mark.ID() != "" {
+			for from := range survivors.of(span.From, span.To) {
+				ends = append(ends, Paragraph{To: from, Mark: mark})
+			}
+		}
+	}
+	return ends
+}
+
 // Deleted is for an edit of which no more is known than some keys of the looks that it deleted.
 func Deleted(looks []Span) Replaced { return Replaced{deleted: looks} }
 

@@ -79,6 +79,8 @@ type Other struct {
 	HasWritten func(words string) bool         // just those, in one patch
 	HasAdded   func(words string, at int) bool // A patch writes again all that it deletes, with just those at an offset.
 	HasMissed  func(*Deed) bool                // Its base lacks that edit.
+	// Overrules is told of each offset at which a change deletes words that own edits wrote, or the place of some that they deleted.
+	Overrules func(c Change, at int)
 }
 
 // NewTrail returns one that has followed nothing.
@@ -118,7 +120,12 @@ func (t *Trail) pass(c Change, other Other) {
 	}
 	isLater := lastOf(left).isFollowed() || firstOf(right).isFollowed()
 	t.drop(deleted)
+	at := c.At
 	for s := range deleted.all() {
+		if (s.kind == own || s.kind == gone) && other.Overrules != nil {
+			other.Overrules(c, at)
+		}
+		at += s.width()
 		s.lose(true)
 		isLater = isLater || s.kind != buried && s.isFollowed()
 	}

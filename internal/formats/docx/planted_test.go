@@ -65,7 +65,7 @@ func TestNoPlantedChangeGoesUnflagged(t *testing.T) {
 	picture := `<w:r><w:pict><v:imagedata xmlns:v="urn:schemas-microsoft-com:vml"` + declareR + ` r:id="added"/></w:pict></w:r>`
 	for name, p := range map[string]planting{
 		"body":        {mainPart, "professional and workmanlike", "commercially reasonable", "professional and workmanlike→commercially reasonable"},
-		"table":       {mainPart, "1,000", "7,000", "1→7"},
+		"table":       {mainPart, "1,000", "7,000", "1,000→7,000"},
 		"note":        {notesPart, "Net of", "With", "footnote Net of→With"},
 		"new note":    {mainPart, plainRun("Signed."), plainRun("Signed.") + `<w:r><w:footnoteReference w:id="9"/></w:r>`, "Adds this footnote: Interest compounds daily."},
 		"lost note":   {mainPart, `<w:footnoteReference w:id="1"/>`, "", "Removes this footnote: Net of tax."},

@@ -8,6 +8,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"quillmesh.dev/quillmesh/internal/core/figure"
 	"quillmesh.dev/quillmesh/internal/formats/clause"
 )
 
@@ -149,7 +150,7 @@ func number(text string, split func(string) iter.Seq[string], numbers map[string
 	return tokens, starts, true
 }
 
-// words yields each run of letters and digits, and every other character by itself.
+// words yields each run of letters and digits, with the separators within a figure, and every other character by itself.
 func words(s string) iter.Seq[string] {
 	return func(yield func(string) bool) {
 		for s != "" {
@@ -165,8 +166,17 @@ func words(s string) iter.Seq[string] {
 	}
 }
 
-// wordLength is the bytes of the word with which s begins. Plain letters, which most are, need no decoding.
-func wordLength(s string) (n int) {
+// wordLength is the bytes of the word with which s begins.
+func wordLength(s string) int {
+	n := runLength(s)
+	for more := figure.Next(s[:n], s[n:]); more > 0; more = figure.Next(s[:n], s[n:]) {
+		n += more + runLength(s[n+more:])
+	}
+	return n
+}
+
+// runLength is the bytes of the letters and digits with which s begins. Plain letters, which most are, need no decoding.
+func runLength(s string) (n int) {
 	for ; n < len(s) && s[n] < utf8.RuneSelf; n++ {
 		if lower := s[n] | 0x20; (lower < 'a' || lower > 'z') && (s[n] < '0' || s[n] > '9') {
 			return n

@@ -227,3 +227,10 @@ func TestPlainLettersEndAWordAsDecodedOnesDo(t *testing.T) {
 		}
 	}
 }
+
+func TestAFigureIsOneWord(t *testing.T) {
+	changes := CompareInSteps("The cap is 1,500,000.50, less 2, 3 or 4.", "The cap is 1,750,000.50, less 2, 5 or 4.", 1e6)
+	if len(changes) != 2 || changes[0].Deleted != "1,500,000.50" || changes[0].Inserted != "1,750,000.50" || changes[1].Deleted != "3" {
+		t.Errorf("got %+v", changes)
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/history"
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/core/service"
+	"quillmesh.dev/quillmesh/internal/core/structure/clash"
 	"quillmesh.dev/quillmesh/internal/core/structure/rewrite"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/formats/redline"
@@ -122,8 +123,10 @@ func (o *Ops) planRestore(ctx context.Context, r Restoration, edit *docs.Edit) e
 		mostBytes := heavy.SheetBytes(now, base) + then.sheetBytes(wanted)
 		return o.work.WithStructure(memory.WithHeld(ctx, then.Pieces()), mostBytes, func() []memory.Piece {
 			p := base.Plan(r.ID, now.KeyOf((*replica.Edit)(edit)))
-			rewrite.Restore(p, wanted.ForSlices(), rewrite.PatchesBetween(p.Base(), wanted.Sheet(), patchesBetween))
-			var body text.Edit
+			rewrite.Restore(p, wanted.ForRestoring(), rewrite.PatchesBetween(p.Base(), wanted.Sheet(), patchesBetween))
+			clash.Restore(p, wanted.Sheet())
+			clash.ListMixed(p, settledSince(&then, now))
+			body := text.Edit{Author: edit.Author}
 			base.Emit(p, text.Editing, &body)
 			edit.SetPlanned(&body)
 			return heavy.BodyPieces(&body)
@@ -142,6 +145,23 @@ func (o *Ops) planRestore(ctx context.Context, r Restoration, edit *docs.Edit) e
 		edit.Patches = patchesBetween(now.Text, then.text.Text, 1)
 	}
 	return err
+}
+
+// settledSince gives the offsets of an old version's conflicts that a restore would bring back as mere words. Even one that has no words may be an end of a move.
+func settledSince(then *oldVersion, now *replica.Reading) (offsets []int) {
+	isOpen := func(from, to int) bool {
+		from, to = now.Text.Follow(then.at, now.At, from, to)
+		for range now.Text.ConflictRanges(now.At, from, to) {
+			return true
+		}
+		return false
+	}
+	for from, to := range then.whole.ConflictRanges(then.at, 0, then.whole.Len(then.at)) {
+		if then.isReplayed || !now.At.Includes(then.at) || !isOpen(from, to) {
+			offsets = append(offsets, from)
+		}
+	}
+	return offsets
 }
 
 // patchesBetween spends a share of compareSteps.

@@ -14,6 +14,8 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/service"
 	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/structure/clash"
+	"quillmesh.dev/quillmesh/internal/core/structure/rewrite"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/node/memory"
 	"quillmesh.dev/quillmesh/internal/ops/docs"
@@ -94,7 +96,7 @@ func (o *Ops) revert(ctx context.Context, r Reversion, ifReady bool) (Reverted, 
 		return Reverted{}, err
 	}
 	// Two sites can come to different suggestions on one base, if more of the history has expired at one.
-	ack, err := send(ctx, docs.Edit{Doc: r.Doc, ID: review.VerdictID(review.Reverted, r.ID), Author: r.By, Base: base, Pins: proposed.pins, Digest: proposed.digest(base)})
+	ack, err := send(ctx, docs.Edit{Doc: r.Doc, ID: review.VerdictID(review.Reverted, r.ID), Author: r.By, Base: base, Pins: proposed.pins, Values: proposed.listed, Digest: proposed.digest(base)})
 	if err != nil && !problem.Has(err, problem.IDReused) {
 		return Reverted{}, err
 	}
@@ -171,6 +173,7 @@ type proposals struct {
 	pins   []text.Pin
 	names  []string
 	guards [][]review.Guard
+	listed *text.Values // put the places that it leaves on the list To check
 }
 
 // digest leaves out the pins, which hold a time.
@@ -181,6 +184,9 @@ func (p proposals) digest(base string) string {
 		w.Count(g.To)
 		docs.WritePatches(&w, g.Patches)
 		w.Text(g.Effect)
+	}
+	for _, write := range cmp.Or(p.listed, &text.Values{}).Writes {
+		w.Text(write.Key)
 	}
 	sum := sha256.Sum256(w)
 	return docs.Digest(base, sum)
@@ -194,7 +200,7 @@ func (o *Ops) propose(ctx context.Context, r Reversion, base string, undoing his
 			made = true
 			return nil
 		}
-		if p.guards, err = o.guardsOf(ctx, r, view, undoing, borrowed); err != nil {
+		if p.guards, p.listed, err = o.guardsOf(ctx, r, view, undoing, borrowed); err != nil {
 			return err
 		}
 		if err := o.reviews.Admit(&docs.Edit{Doc: r.Doc, Author: r.By}, review.Suggest, view.Text); err != nil {
@@ -213,10 +219,10 @@ func (o *Ops) propose(ctx context.Context, r Reversion, base string, undoing his
 }
 
 // guardsOf gives each suggestion's. Places that share a paragraph or an object go together, as the two ends of a move do.
-func (o *Ops) guardsOf(ctx context.Context, r Reversion, view *replica.Reading, undoing history.Undoing, borrowed *heavy.Loan) (groups [][]review.Guard, err error) {
+func (o *Ops) guardsOf(ctx context.Context, r Reversion, view *replica.Reading, undoing history.Undoing, borrowed *heavy.Loan) (groups [][]review.Guard, listed *text.Values, err error) {
 	v, reviewed := view.Open(), review.FrozenTextOf(view.Text, view.At)
 	var patches []docs.Patch
-	var parts []sheet.Part
+	var parts [][]sheet.Part
 	var refusal error
 	plan := func() []memory.Piece {
 		var p *sheet.Plan
@@ -224,7 +230,10 @@ func (o *Ops) guardsOf(ctx context.Context, r Reversion, view *replica.Reading, 
 		if p, refusal = undoing.Plan(v.Plan(r.ID, key)); refusal == nil && v.HasOnlyWords() {
 			patches = p.Patches()
 		} else if refusal == nil {
-			parts = p.Parts()
+			rewrite.CarryCommentsOfLines(p)
+			listing := v.Plan(r.ID, key)
+			parts = clash.Leave(listing, p, sheet.Group(p.Parts()), undoing.Overruled)
+			listed = listing.Emit(text.Editing).Values
 		}
 		return nil
 	}
@@ -237,23 +246,23 @@ func (o *Ops) guardsOf(ctx context.Context, r Reversion, view *replica.Reading, 
 	for _, p := range patches {
 		bytes += p.Delete + len(p.Insert)
 	}
-	for _, part := range parts {
+	for _, part := range slices.Concat(parts...) {
 		bytes += part.To - part.From + len(part.Effect) + heavy.EscapedInserts(part.Patches)
 	}
 	if bytes > reviews.MaxGuardedBytes {
 		refusal = heavy.ErrHugeRevert
 	}
 	if err := cmp.Or(err, heavy.HistoryError(refusal)); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if err := borrowed.CoverWords(heavy.TextBytes(view.Text, bytes)); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	groups = slices.Collect(slices.Chunk(reviewed.Guards(patches), 1))
-	for _, group := range sheet.Group(parts) {
+	for _, group := range parts {
 		groups = append(groups, reviewed.GuardsOf(group))
 	}
-	return fewerOf(groups), nil
+	return fewerOf(groups), listed, nil
 }
 
 // fewerOf joins neighbouring groups until there are no more than maxReverts.

@@ -8,8 +8,10 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/history"
 	"quillmesh.dev/quillmesh/internal/core/replica"
+	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/service"
 	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/structure/clash"
 	"quillmesh.dev/quillmesh/internal/core/structure/operation"
 	"quillmesh.dev/quillmesh/internal/core/structure/read"
 	"quillmesh.dev/quillmesh/internal/core/structure/rewrite"
@@ -34,7 +36,10 @@ func (o *Ops) effectOfSettling(ctx context.Context, edit docs.Edit, view *replic
 	if c.Crowded {
 		known.Before = c.Original
 	}
-	if !operation.BringsBack(known, view.Text.Text(view.At, c.From, c.To), words) {
+	s := &clash.Settlement{Conflict: c, Words: words}
+	s.Judge(v.Sheet(), plannedAs(c.Rivals), view.Text.HasLostNeighbour(view.At, c))
+	bringsBack := operation.BringsBack(known, view.Text.Text(view.At, c.From, c.To), words)
+	if !bringsBack && !s.IsInDoubt() {
 		return "", nil
 	}
 	key := view.KeyOf((*replica.Edit)(&edit))
@@ -45,10 +50,15 @@ func (o *Ops) effectOfSettling(ctx context.Context, edit docs.Edit, view *replic
 		})
 		return effect != "", err
 	}
+	if !bringsBack {
+		_, err = plan(ctx, 0, func() string { return effectWithin(withWords(v.Plan(edit.ID, key), s), s) })
+		return effect, err
+	}
 	settle := func(ctx context.Context, then *replica.Reading, at int) (bool, error) {
 		earlier := then.Open()
 		return plan(ctx, heavy.SheetBytes(then, earlier), func() string {
-			return effectOf(v.Plan(edit.ID, key), earlier.Plan(edit.ID, ^key), at, c, words)
+			s.JudgeOriginal(v.Sheet(), earlier.Sheet(), at)
+			return effectOf(v.Plan(edit.ID, key), earlier.Plan(edit.ID, ^key), at, s)
 		})
 	}
 	done, err := o.originalInHistory(ctx, docs.Choice{Doc: edit.Doc, At: edit.Base, Caller: caller}, view, c, settle)
@@ -56,7 +66,7 @@ func (o *Ops) effectOfSettling(ctx context.Context, edit docs.Edit, view *replic
 		done, err = originalInText(ctx, view, c, settle)
 	}
 	if !done && err == nil {
-		_, err = plan(ctx, 0, func() string { return effectOfWords(v.Plan(edit.ID, key), c, words) })
+		_, err = plan(ctx, 0, func() string { return effectOfWords(v.Plan(edit.ID, key), s) })
 	}
 	return effect, err
 }
@@ -127,23 +137,38 @@ func useIfWithin(ctx context.Context, then *replica.Reading, from, to int, c tex
 	return use(ctx, then, from+utf8.RuneCountInString(before))
 }
 
+// plannedAs gives the IDs of some rivals, with that of its suggestion for an acceptance.
+func plannedAs(rivals []text.Rival) (ids []string) {
+	for _, r := range rivals {
+		_, id := review.ParseID(r.ID)
+		ids = append(ids, id)
+	}
+	return ids
+}
+
+// withWords settles by the rule for plain edits.
+func withWords(p *sheet.Plan, s *clash.Settlement) *sheet.Plan {
+	rewrite.Apply(p, []text.Patch{{At: s.From, Delete: s.To - s.From, Insert: s.Words}})
+	return p
+}
+
 // effectOfWords is that of the rule for plain edits, and lists the words to check.
-func effectOfWords(p *sheet.Plan, c text.Conflict, words string) string {
-	rewrite.Apply(p, []text.Patch{{At: c.From, Delete: c.To - c.From, Insert: words}})
-	read.ListWordsOnly(p, c.From, words)
-	return effectWithin(p, c)
+func effectOfWords(p *sheet.Plan, s *clash.Settlement) string {
+	read.ListWordsOnly(withWords(p, s), s.From, s.Words)
+	return effectWithin(p, s)
 }
 
 // effectOf is empty for a settlement that is too large to be more than words.
-func effectOf(p, earlier *sheet.Plan, at int, c text.Conflict, words string) string {
-	if operation.Settle(p, earlier, at, c, words) != nil || !slices.Equal(p.Patches(), []text.Patch{{At: c.From, Delete: c.To - c.From, Insert: words}}) {
+func effectOf(p, earlier *sheet.Plan, at int, s *clash.Settlement) string {
+	if operation.Settle(p, earlier, at, s.Conflict, s.Words) != nil || !slices.Equal(p.Patches(), []text.Patch{{At: s.From, Delete: s.To - s.From, Insert: s.Words}}) {
 		return ""
 	}
-	return effectWithin(p, c)
+	return effectWithin(p, s)
 }
 
-func effectWithin(p *sheet.Plan, c text.Conflict) string {
-	if part, ok := p.AsOnePart(c.From, c.To); ok && len(part.Effect) <= reviews.MaxGuardedBytes {
+func effectWithin(p *sheet.Plan, s *clash.Settlement) string {
+	s.List(p)
+	if part, ok := p.AsOnePart(s.From, s.To); ok && len(part.Effect) <= reviews.MaxGuardedBytes {
 		return part.Effect
 	}
 	return ""

@@ -212,7 +212,11 @@ func (p *Proposal) guardPatches(view *replica.Reading, borrowed *heavy.Loan) ([]
 	}
 	guards := review.FrozenTextOf(view.Text, view.At).Guards(patches)
 	if p.Trimmed != nil {
-		guards[0].Patches = p.Trimmed
+		start := guards[0].Patches[0].At // The guard may begin earlier, with the rest of a figure.
+		guards[0].Patches = slices.Clone(p.Trimmed)
+		for i := range p.Trimmed {
+			guards[0].Patches[i].At += start
+		}
 	}
 	return guards, nil
 }

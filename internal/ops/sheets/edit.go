@@ -73,7 +73,7 @@ func (o *Ops) editHere(ctx context.Context, q Edit) (edited Edited, err error) {
 			if o.node.Format().Has(wire.ChosenPlaces) {
 				p.ChoosePlaces()
 			}
-			var body text.Edit
+			body := text.Edit{Author: edit.Author}
 			v.Emit(p, result.Strength, &body)
 			body.Retypes = q.Retypes
 			edit.SetPlanned(&body)

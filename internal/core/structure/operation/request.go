@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/structure/clash"
 	"quillmesh.dev/quillmesh/internal/core/structure/property"
 	"quillmesh.dev/quillmesh/internal/core/structure/read"
 	"quillmesh.dev/quillmesh/internal/core/text"
@@ -243,6 +244,10 @@ func (p *planner) apply(op Operation) error {
 	}
 	if strings.HasPrefix(op.ID, read.FormattingPrefix) && (op.Op == "confirm" || op.Op == "remove_object") {
 		p.SetValue(op.ID, "")
+		return nil
+	}
+	if strings.HasPrefix(op.ID, clash.Prefix) && (op.Op == "confirm" || op.Op == "remove_object") {
+		clash.Confirm(p.Plan, op.ID)
 		return nil
 	}
 	if isAboutCitation(op) {

@@ -15,7 +15,7 @@ import (
 // Item is one thing on the list To check. A person confirms, places or removes it.
 type Item struct {
 	ID       string `json:"id"`
-	Kind     string `json:"kind" jsonschema:"that of an object or a field; or bookmark, typed_reference, table, clause, contents for a table of those, or file for the imported one"`
+	Kind     string `json:"kind" jsonschema:"that of an object or a field; or bookmark, typed_reference, table, clause, wording, contents for a table of those, or file for the imported one"`
 	State    string `json:"state" jsonschema:"unsure if it is in the text, or loose if it has no place"`
 	At       *int   `json:"at,omitzero" jsonschema:"absent if it is loose"`
 	Text     string `json:"text"`
@@ -78,7 +78,7 @@ func (d *Document) ToCheckWith(doubts []Item, unrecorded []Unrecorded) []Item {
 	for i := range doubts {
 		doubts[i].State = sheet.Unsure.String()
 	}
-	items := slices.Concat(doubts, d.fieldsToCheck(), d.unrecordedToCheck(unrecorded), d.objectsToCheck(), d.LinesToCheck(), d.CitationsToCheck(), d.formattingToCheck())
+	items := slices.Concat(doubts, d.fieldsToCheck(), d.unrecordedToCheck(unrecorded), d.objectsToCheck(), d.LinesToCheck(), d.CitationsToCheck(), d.formattingToCheck(), d.clashesToCheck())
 	for _, words := range d.HiddenWords() {
 		items = append(items, d.itemOn(words.From, words.To, Item{ID: HiddenID(words), Kind: vocab.Hidden, Reason: InText}))
 	}

@@ -233,6 +233,7 @@ func (d *Document) resolve(f *Field, at int) {
 			f.IsRetyped, f.Value = true, ""
 		}
 	}
+	d.followPosition(f, at)
 	switch {
 	case f.IsRetyped && f.code() != "" && vocab.IsComputed(f.code()):
 		f.Reason = Retyped
@@ -356,6 +357,9 @@ func (f *Field) follow(isAsImported bool) {
 func (f Field) Update() string {
 	if len(f.number.Forms) == 0 {
 		return ""
+	}
+	if f.Value != "" && givesPosition(f.code()) {
+		return f.Value
 	}
 	f.Value = ""
 	f.follow(false)

@@ -14,6 +14,7 @@ import (
 // Restore is Plan.Restore for a document that may have been negotiated since.
 func Restore(p *sheet.Plan, then *sheet.Sheet, patches []text.Patch) {
 	p.Restore(then, patches)
+	CarryCommentsOfLines(p)
 	vocab.ForgetVerdicts(p, then)
 	read.ForgetRaces(p, then)
 	for id, present := range p.Base().Contents() {

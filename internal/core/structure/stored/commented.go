@@ -5,6 +5,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/structure/clash"
 	"quillmesh.dev/quillmesh/internal/core/structure/format11"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
@@ -27,11 +28,13 @@ func hasOnlyComments(s *sheet.Sheet) bool {
 }
 
 // Cover ties a new comment to its characters, and returns the values of the edit with a key that records it.
-// It reads only those characters' looks, even in format 11.
+// It reads only the looks of those characters and of their lines' ends, even in format 11.
 func Cover(f *text.Frozen, at mesh.Vector, c *review.Comment, key uint64) *text.Values {
 	p := sheet.NewPlan(sheet.At(f, at), c.ID, key)
 	if At(f, at).IsPlain() {
 		p.SetValue(commentedKey, "1")
+	} else {
+		clash.NoteComment(p, c.From, c.To)
 	}
 	c.Tie(f, at, p)
 	return p.Emit(text.Editing).Values

@@ -3,10 +3,12 @@ package stored
 
 import (
 	"cmp"
+	"iter"
 	"maps"
 
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/structure/clash"
 	"quillmesh.dev/quillmesh/internal/core/structure/format11"
 	"quillmesh.dev/quillmesh/internal/core/structure/format11/pins"
 	"quillmesh.dev/quillmesh/internal/core/structure/numbering"
@@ -23,6 +25,7 @@ type Version struct {
 	old       *old         // nil unless the sheet must be made from the pins of format 11
 	suggested *review.Text // nil unless a suggestion may be waiting
 	frozen    *text.Frozen // nil if it is live
+	live      *text.Doc    // nil if it is frozen
 	at        mesh.Vector
 }
 
@@ -45,7 +48,7 @@ func At(f *text.Frozen, at mesh.Vector) *Version {
 
 // Live opens a version of a document, which must not be edited or tidied meanwhile.
 func Live(d *text.Doc, at mesh.Vector) *Version {
-	v := &Version{sheet: sheet.Live(d, at), hasValues: d.MayHaveValues()}
+	v := &Version{sheet: sheet.Live(d, at), hasValues: d.MayHaveValues(), live: d, at: at}
 	if d.MayHavePins(format11.PinKinds) && !v.findConversion(at, d.Version(), func(at mesh.Vector) *sheet.Sheet { return sheet.Live(d, at) }) {
 		v.findPins(pins.Live(d, at), review.TextOf(d, at))
 	}
@@ -116,8 +119,17 @@ func (v *Version) Sheet() *sheet.Sheet {
 	return v.sheet
 }
 
-// ForSlices is the Sheet to take slices of. Those then bring back the suggestions on their words.
-func (v *Version) ForSlices() *sheet.Sheet { return v.withPinKeys(v.Sheet()) }
+// ForSlices is the Sheet to take slices of. Those then bring back the suggestions on their words, and mark the words of open conflicts.
+func (v *Version) ForSlices() *sheet.Sheet {
+	s := v.withPinKeys(v.Sheet())
+	if v.frozen == nil || v.IsPlain() {
+		return s
+	}
+	return s.Overlaid(clash.Marking(func(from, to int) iter.Seq2[int, int] { return v.frozen.ConflictRanges(v.at, from, to) }))
+}
+
+// ForRestoring is ForSlices without those marks. A restore must list its conflicts itself, since some may still be open.
+func (v *Version) ForRestoring() *sheet.Sheet { return v.withPinKeys(v.Sheet()) }
 
 func (v *Version) withPinKeys(s *sheet.Sheet) *sheet.Sheet {
 	if v.suggested == nil {
@@ -203,9 +215,10 @@ func (v *Version) Plan(edit string, key uint64) *sheet.Plan {
 }
 
 // Emit gives an edit the patches, the values and the Before of a plan on this version. Its pins and unpins follow the edit's own.
+// The edit should have its Author: see listOwnRaces.
 func (v *Version) Emit(p *sheet.Plan, strength text.Strength, e *text.Edit) {
 	noteStructure(p)
-	v.emit(p, strength, "", false, e)
+	v.emit(p, strength, nil, false, e)
 	v.noteForRaces(p, strength, e)
 }
 
@@ -238,7 +251,7 @@ func emitValuesAgain(p *sheet.Plan, strength text.Strength, e *text.Edit) {
 
 // EmitPlain is Emit for a plan that only the rule for plain edits has changed. That gives plain text no structure.
 func (v *Version) EmitPlain(p *sheet.Plan, strength text.Strength, e *text.Edit) {
-	v.emit(p, strength, "", true, e)
+	v.emit(p, strength, nil, true, e)
 }
 
 // EmitAccepted is Emit for the Plan of a suggestion.
@@ -247,10 +260,11 @@ func (v *Version) EmitAccepted(p *sheet.Plan, s *review.Suggestion, e *text.Edit
 		noteStructure(p)
 		defer v.noteForRaces(p, s.Strength(), e)
 	}
-	v.emit(p, s.Strength(), s.Meanings, !s.HasStructure(), e)
+	v.emit(p, s.Strength(), s, !s.HasStructure(), e)
 }
 
-func (v *Version) emit(p *sheet.Plan, strength text.Strength, meanings string, isPlain bool, e *text.Edit) {
+func (v *Version) emit(p *sheet.Plan, strength text.Strength, accepts *review.Suggestion, isPlain bool, e *text.Edit) {
+	mixed, isSheet := clash.LiftMarks(p), v.old == nil && !v.IsPlain()
 	if v.suggested != nil {
 		pins, unpins := v.suggested.StandIns(p, strength)
 		e.Pins, e.Unpins = append(e.Pins, pins...), append(e.Unpins, unpins...)
@@ -263,14 +277,31 @@ func (v *Version) emit(p *sheet.Plan, strength text.Strength, meanings string, i
 		p.Emit(strength).Into(e)
 	}
 	vocab.SpareComments(p.Sheet, e.Values)
-	e.Before = p.ReplacedIn(v.withPinKeys(p.Base().WithForeseen())).Encode()
+	base, meanings := v.withPinKeys(p.Base().WithForeseen()), ""
+	if accepts != nil {
+		meanings = accepts.Meanings
+	}
+	if isSheet && accepts != nil && accepts.Mode == review.Settle { // A revert of a settlement brings back the words of its conflict.
+		base = base.Overlaid(clash.Marking(everything))
+	}
+	e.Before = p.ReplacedIn(base).Encode()
 	if read.RecordSplits(p) {
 		emitValuesAgain(p, strength, e)
 	}
-	// This comes last, so that no revert takes back a record which all that read alike share.
-	if v.old == nil && !v.IsPlain() && strength == text.Editing && read.RecordTypedCitations(p, meanings, isPlain) {
+	if !isSheet {
+		return
+	}
+	// These come last, so that no revert takes back a log, or a record which all that read alike share.
+	clash.ListMixed(p, mixed)
+	hasNoted := clash.Note(p, e, strength) || len(mixed) > 0
+	hasNoted = accepts == nil && v.listOwnRaces(p, e) || hasNoted
+	if strength == text.Editing && read.RecordTypedCitations(p, meanings, isPlain) || hasNoted {
 		emitValuesAgain(p, strength, e)
 	}
+}
+
+func everything(from, to int) iter.Seq2[int, int] {
+	return func(yield func(int, int) bool) { yield(from, to) }
 }
 
 // Conversion converts a document's newest version, which is of format 11. It must be the next edit that a site logs, and follow no other.

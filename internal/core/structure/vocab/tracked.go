@@ -86,6 +86,11 @@ func (t Tracked) Accept(p *sheet.Plan, from, to int) {
 		}
 		return gone[o.ID]
 	})
+	for i, o := range objects {
+		if from < o.At && o.At < to && IsShown(KindOf(p.Sheet, o.ID)) && p.Content(o.ID).Get(MadeKey) != "" {
+			objects[i].State, objects[i].By = sheet.Unsure, "" // We have put it on words that they delete, so it may be about nothing now.
+		}
+	}
 	keepAhead(objects, to, t.Order)
 	reworded := rewordedReferences(p.Sheet, p.Sheet, from, to)
 	p.Replace(from, to, sheet.Slice{})

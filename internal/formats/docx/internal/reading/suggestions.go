@@ -26,7 +26,7 @@ func (c *changes) suggest() {
 			s.On, s.Within = on.ID, change.From
 			g.Range, g.Offset, g.AtStart, g.AtEnd = on.Guards[0].Range, on.Guards[0].Offset, on.Guards[0].AtStart, on.Guards[0].AtEnd
 		case isAlone && whole[who] != nil:
-			c.extend(whole[who], change)
+			Extend(whole[who], change, c.plan.Sheet)
 			continue
 		default:
 			Rank(s, group, i+1)
@@ -41,6 +41,8 @@ func (c *changes) suggest() {
 		}
 		change.Suggestion, c.suggestions = s, append(c.suggestions, s)
 	}
+	c.tieMoves(groups)
+	c.guardFigures(groups)
 }
 
 // newSuggestion has the ID of the next that is added.
@@ -60,13 +62,13 @@ func (c *Change) Guard() review.Guard {
 	return g
 }
 
-// extend adds a part to a suggestion. No other change touches either, so each insertion can guard its own neighbours.
-func (c *changes) extend(s *review.Suggestion, part *Change) {
+// Extend adds a part to a suggestion. No other change touches either, so each insertion can guard its own neighbours.
+func Extend(s *review.Suggestion, part *Change, agreed *sheet.Sheet) {
 	s.Rank, s.Group, s.Reason = 0, nil, strings.TrimSpace(s.Reason+"\n"+part.Reason)
 	s.Guards, part.Suggestion = append(s.Guards, part.Guard()), s
 	for i := max(0, len(s.Guards)-2); i < len(s.Guards); i++ {
 		if g := s.Guards[i]; g.Words == "" && len(g.Patches) > 0 {
-			s.Guards[i] = review.GuardOf(text.Patch{At: g.From, Insert: g.Patches[0].Insert}, c.plan.Len(), c.plan.Text)
+			s.Guards[i] = review.GuardOf(text.Patch{At: g.From, Insert: g.Patches[0].Insert}, agreed.Len(), agreed.Text)
 			s.Guards[i].Tracked = g.Tracked
 		}
 	}

@@ -89,12 +89,14 @@ type receiver struct {
 	inParts map[string]*wordfile.Revision // see PendingInParts
 	stays   map[*review.Suggestion]bool
 	Made    []*review.Suggestion
-	changes []*reading.Change // of words, in order
-	groups  []review.Range    // of those
-	numbers int               // given to suggestions
+	moves   map[collate.Span]*move // by the new spans of their hunks
+	changes []*reading.Change      // of words, in order
+	groups  []review.Range         // of those
+	numbers int                    // given to suggestions
 	Received
 
 	isInDoubt     bool // their file may be another deal's, so its comments are held back
+	hasOurLooks   bool // we have changed more than the words of something that they move
 	hasLostObject bool // a notice says that one of theirs cannot be taken over
 
 	isRecordedAgain map[*review.Suggestion]bool // see keepIdentities

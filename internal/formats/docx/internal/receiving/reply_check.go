@@ -17,7 +17,7 @@ const NotTheirWording = "Accepting all their changes would not give their wordin
 
 // NoticeWrongResult holds a reply to its law: if we have changed nothing since sending, accepting all its suggestions gives their wording.
 func (r *receiver) NoticeWrongResult() error {
-	if len(r.ours) > 0 || r.hasLostObject || r.translator.HasLostMark || r.ctx.Err() != nil {
+	if len(r.ours) > 0 || r.hasOurLooks || r.hasLostObject || r.translator.HasLostMark || r.ctx.Err() != nil {
 		return nil
 	}
 	theirs := wordfile.Beside(func() (drafts.Gist, error) {

@@ -277,8 +277,8 @@ func (r *receiver) begin(theirs *review.Comment, remarks []review.Remark) {
 	}
 	c.Cover = vocab.NewCover(r.plan, c.ID)
 	vocab.Cover(r.plan, c.From, c.To, c.Cover)
-	for _, s := range r.insertionsIn(c.Range) { // The comment is to be on their words, once those are accepted.
-		inserted := s.Guards[0].Tracked.Inserted
+	for _, change := range r.insertionsIn(c.Range) { // The comment is to be on their words, once those are accepted.
+		inserted := change.Tracked.Inserted
 		for i, run := range inserted.Runs {
 			inserted.Runs[i].Look = run.Look.With(vocab.RangeKey(c.Cover), vocab.Tag{}.Encode())
 		}
@@ -298,13 +298,13 @@ func (r *receiver) isCrowded(words review.Range) bool {
 	return ranges >= review.MaxCovers
 }
 
-// insertionsIn gives the new suggestions that change words of a range, and no others.
-func (r *receiver) insertionsIn(words review.Range) (within []*review.Suggestion) {
+// insertionsIn gives the new changes of the words of a range, and no others.
+func (r *receiver) insertionsIn(words review.Range) (within []*reading.Change) {
 	for _, c := range r.changes[sort.Search(len(r.changes), func(i int) bool { return r.changes[i].From >= words.From }):] {
 		if c.To > words.To || len(within) == review.MaxCovers {
 			break
 		}
-		within = append(within, c.Suggestion)
+		within = append(within, c)
 	}
 	return within
 }

@@ -149,17 +149,14 @@ func (r *receiver) placesOfRemoved(g review.Guard) (places []review.Range) {
 
 // follow moves their hunks to the agreed text. It records as outdated each whose words we have changed since, unless it is pending there all the same.
 func (r *receiver) follow(proposed *drafts.View, pending, parts []collate.Hunk) (wanted []collate.Hunk) {
-	undoesRewording, outdated := r.undoesRewording(), halves{map[string]bool{}, map[string]bool{}}
-	for _, h := range r.wholeReferences(r.wholeNumbers(r.comparison)) {
-		if r.isNobodys(h) {
-			continue
-		}
+	undoesRewording, allPending := r.undoesRewording(), slices.Concat(pending, parts)
+	for _, h := range r.pairMoves(r.wholeFigures(slices.DeleteFunc(r.wholeReferences(r.wholeNumbers(r.comparison)), r.isNobodys))) {
 		from, to := collate.Follow(r.ours, h.Old.From), collate.Follow(r.ours, h.Old.To)
 		meetsOurs := collate.Meets(r.ourReaches, h.Old)
 		if start, isAbove := r.aboveOurRewording(h); isAbove {
 			from, meetsOurs = start, false
 		}
-		if !meetsOurs && !undoesRewording(h) && !r.needsDeletedColumn(h) {
+		if !meetsOurs && !undoesRewording(h) && !r.needsDeletedColumn(h) && !r.losesOurLooks(h, from) {
 			wanted = append(wanted, collate.Hunk{Old: collate.Span{From: from, To: from + h.Old.Len()}, New: h.New, By: h.By})
 			continue
 		}
@@ -182,13 +179,22 @@ func (r *receiver) follow(proposed *drafts.View, pending, parts []collate.Hunk) 
 			}
 			return i >= 0
 		}
-		if !isAmong(&pending) && !isAmong(&parts) && !r.isAgreedAlready(h) {
+		if isAmong(&pending) || isAmong(&parts) {
+			continue
+		}
+		if m := r.moves[h.New]; m != nil {
+			m.isBroken = true
+		}
+		if !r.isAgreedAlready(h) {
 			s := r.suggestOutdated(r.trackerOf(h), r.offsetOf(from), r.sent.WordsIn(h.Old), r.wording.WordsIn(h.New), r.objectsAdded(h.New))
 			r.looks[s] = lookOf(r.wording, h.New)
-			outdated.add(movable(r.sent, h.Old), movable(r.wording, h.New))
 		}
 	}
-	return r.withoutHalvesOfMoves(wanted, outdated)
+	return r.withoutBrokenMoves(wanted, func(h collate.Hunk) bool {
+		return slices.ContainsFunc(allPending, func(p collate.Hunk) bool {
+			return p.Old == h.Old && p.New.Of(proposed.Words) == h.New.Of(r.wording.Words)
+		})
+	})
 }
 
 // aboveOurRewording is for a hunk that only adds whole paragraphs, above one whose first words we have changed since sending.
@@ -377,6 +383,9 @@ func (r *receiver) record(c *cluster, near []*review.Suggestion) {
 		s.Reason, s.Guards, s.Base = made.Reason, []review.Guard{made.Guard()}, r.reviewed.Version()
 		reading.Rank(s, groups[made], r.Step*ranksPerStep+len(r.groups))
 		r.changes, r.groups = append(r.changes, made), append(r.groups, groups[made].Range)
+	}
+	if m := r.moves[c.wanted[0].New]; m != nil && len(c.wanted) == 1 && len(changes) == 1 && changes[0].Suggestion.Step() == r.Step {
+		r.joinMove(m, changes[0])
 	}
 }
 

@@ -1,0 +1,167 @@
+package clash
+
+import (
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"quillmesh.dev/quillmesh/internal/core/figure"
+	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/text"
+)
+
+// mostLines bounds the lines that one edit logs on each side.
+const mostLines = 1000
+
+// shortestMoved is the fewest bytes that count as moved if they are less than a line. Fewer may be in two patches by chance.
+const shortestMoved = 12
+
+// A patchedLine is one with words and an ID, whose end a patch deletes or writes.
+type patchedLine struct {
+	sheet.Paragraph
+	patch   int
+	isWhole bool // the patch has all its words too
+}
+
+type patchedLines struct{ deleted, written []patchedLine }
+
+func changedLines(p *sheet.Plan, patches []text.Patch) (all patchedLines) {
+	add := func(lines *[]patchedLine, s *sheet.Sheet, patch, from int, words string) {
+		if !strings.Contains(words, "\n") || strings.Trim(words, "\n") == "" {
+			return
+		}
+		to := from + utf8.RuneCountInString(words)
+		for line := range s.Paragraphs(from, to-1) {
+			if len(*lines) >= mostLines {
+				return
+			}
+			if line.From < line.To && line.To < to && line.ID() != "" {
+				*lines = append(*lines, patchedLine{line, patch, line.From >= from})
+			}
+		}
+	}
+	shift := 0
+	for i, patch := range patches {
+		if patch.Delete > 1 {
+			add(&all.deleted, p.Base(), i, patch.At, p.Base().Text(patch.At, patch.At+patch.Delete))
+		}
+		add(&all.written, p.Sheet, i, patch.At+shift, patch.Insert)
+		shift += utf8.RuneCountInString(patch.Insert) - patch.Delete
+	}
+	return all
+}
+
+// Note logs what an edit with some plan moves or cuts, and the figures that they change in part. It reports whether there was anything.
+// Of a patch within a line it reads only the deleted words and their neighbours.
+func Note(p *sheet.Plan, e *text.Edit, strength text.Strength) (hasNoted bool) {
+	patches := e.Patches
+	note := func(id sheet.ID, e entry) {
+		if id != "" {
+			record(p, id, e)
+			hasNoted = true
+		}
+	}
+	for _, patch := range patches {
+		for _, at := range cutFigures(p.Base(), patch) {
+			note(p.Base().ParagraphAt(at).ID(), newEntry(retyped, p.Edit())+entry(shortName(figureAt(p.Base(), at))))
+		}
+	}
+	lines, deletedBy := changedLines(p, patches), map[sheet.ID]int{}
+	for _, line := range lines.deleted {
+		deletedBy[line.ID()] = line.patch
+	}
+	isWritten := map[sheet.ID]bool{}
+	for _, line := range lines.written {
+		patch, wasDeleted := deletedBy[line.ID()]
+		isBack := !wasDeleted && line.isWhole && (strength == text.Undoing || logOf(p.Base(), line.ID()).isCut())
+		if isWritten[line.ID()] = true; isBack || wasDeleted && patch != line.patch {
+			note(line.ID(), newEntry(moved, p.Edit())+nameOf(e.Author))
+		}
+	}
+	for _, line := range lines.deleted {
+		if line.isWhole && !isWritten[line.ID()] {
+			note(line.ID(), newEntry(cut, p.Edit())+nameOf(e.Author))
+		}
+	}
+	for _, at := range movedWords(p.Base(), patches) {
+		note(keyOf(p.Base(), p.Base().ParagraphAt(at)), newEntry(moved, p.Edit())+nameOf(e.Author))
+	}
+	return hasNoted
+}
+
+func nameOf(author text.Author) entry { return entry(shortName(text.LoginOf(author.Name))) }
+
+// HasTakenAway reports whether an author has cut or moved a paragraph since a base.
+func HasTakenAway(author text.Author, base, newest *sheet.Sheet, id sheet.ID) bool {
+	return slices.ContainsFunc(logOf(newest, id).without(logOf(base, id)), func(e entry) bool {
+		return (e.kind() == cut || e.kind() == moved) && entry(e.subject()) == nameOf(author)
+	})
+}
+
+// ListStranded lists a line of the plan's base, some of whose words will stay behind when the rest goes. They then lie in the line after an offset of the plan.
+func ListStranded(p *sheet.Plan, line sheet.Paragraph, at int) {
+	List(p, p.Base(), line, RacedMove)
+	below := p.ParagraphAt(at)
+	if below.ID() == line.ID() {
+		below = p.ParagraphAt(below.To + 1)
+	}
+	List(p, p.Sheet, below, RacedMove)
+}
+
+// cutFigures gives an offset in each figure of the base that a patch leaves some of.
+func cutFigures(base *sheet.Sheet, patch text.Patch) (offsets []int) {
+	head, tail := figure.CutIn(base.Text, patch.At, patch.At+patch.Delete, patch.Insert)
+	if head != "" {
+		offsets = append(offsets, patch.At-utf8.RuneCountInString(head))
+	}
+	if tail != "" {
+		offsets = append(offsets, patch.At+patch.Delete+utf8.RuneCountInString(tail)-1)
+	}
+	return offsets
+}
+
+// figureAt gives the figure that has a digit.
+func figureAt(s *sheet.Sheet, digit int) string {
+	before, rest := s.Text(max(0, digit-figure.Longest), digit), s.Text(digit, digit+figure.Longest)
+	_, size := utf8.DecodeRuneInString(rest)
+	from, _ := figure.Around(before+rest, len(before))
+	_, to := figure.Around(before+rest, len(before)+size)
+	return (before + rest)[from:to]
+}
+
+// movedWords gives the offsets in the base of the lines, and the parts of lines, that one patch deletes and another writes.
+func movedWords(base *sheet.Sheet, patches []text.Patch) (offsets []int) {
+	if len(patches) < 2 {
+		return nil
+	}
+	writers := map[string][]int{}
+	for i, patch := range patches {
+		for words := range strings.SplitSeq(patch.Insert, "\n") {
+			if words = strings.TrimSpace(words); len(words) >= shortestMoved && !slices.Contains(writers[words], i) && len(writers[words]) < 2 {
+				writers[words] = append(writers[words], i)
+			}
+		}
+	}
+	for i, patch := range patches {
+		if patch.Delete == 0 || len(writers) == 0 {
+			continue
+		}
+		at := patch.At
+		for words := range strings.SplitSeq(base.Text(at, at+patch.Delete), "\n") {
+			if by := writers[strings.TrimSpace(words)]; len(by) > 0 && !slices.Contains(by, i) && len(offsets) < mostLines {
+				offsets = append(offsets, at)
+			}
+			at += utf8.RuneCountInString(words) + 1
+		}
+	}
+	return offsets
+}
+
+// NoteComment logs a comment on the characters [from, to), which a move that has not seen it would leave behind.
+func NoteComment(p *sheet.Plan, from, to int) {
+	for _, at := range [...]int{from, max(from, to-1)} {
+		if id := p.ParagraphAt(at).ID(); id != "" {
+			record(p, id, newEntry(commented, p.Edit()))
+		}
+	}
+}

@@ -1,0 +1,21 @@
+package read
+
+import (
+	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/structure/clash"
+)
+
+// Wording is the Kind of a paragraph that may read as nobody meant.
+const Wording = "wording"
+
+// clashesToCheck has an item on each such paragraph. One that has gone is loose.
+func (d *Document) clashesToCheck() (items []Item) {
+	for _, c := range clash.Items(d.Sheet) {
+		it := Item{ID: clash.Prefix + c.ID, Kind: Wording, State: sheet.Loose.String(), Text: c.Words, Edit: c.Edit, Reason: Reason(c.Reason)}
+		if line, found := d.Find(c.Paragraph); found {
+			it = d.itemOn(line.From, line.To, it)
+		}
+		items = append(items, it)
+	}
+	return items
+}
