@@ -47,6 +47,8 @@ type Received struct {
 	// Warning says so in words, or gives another cause for doubt. Of a document's Turns, only the last reply has either.
 	Unmarked bool   `json:"unmarked"`
 	Warning  string `json:"warning"`
+	// SameText is true if our agreed text is now known to be that of their file. Only Receive sets it: later, ask for the Differences.
+	SameText bool `json:"-"`
 }
 
 func turnPath(doc, turn string) string { return docPath(doc) + "/turns/" + idInPath(turn) }
@@ -83,6 +85,16 @@ func (c *Client) Turns(ctx context.Context, doc string) (turns []Turn, err error
 	}
 }
 
+// Differences counts the places in which the agreed text differs from the other side's last file, which must have come.
+// If there are very many, it counts only the first.
+func (c *Client) Differences(ctx context.Context, doc string) (int, error) {
+	var next struct {
+		Changes []struct{} `json:"changes"`
+	}
+	err := c.call(ctx, request{path: docPath(doc) + "/next-turn", method: http.MethodGet, query: url.Values{"force": {"true"}}}, &next)
+	return len(next.Changes), err
+}
+
 // WhichTurn gives the ID of the turn that a file answers, or "" if that cannot be told.
 func (c *Client) WhichTurn(ctx context.Context, doc string, file []byte) (string, error) {
 	var answer struct {
@@ -117,8 +129,13 @@ func (c *Client) Receive(ctx context.Context, doc string, r Receiving) (received
 	if r.Replace {
 		query.Set("replace", "true")
 	}
-	err = c.call(ctx, request{method: http.MethodPost, path: turnPath(doc, r.Turn) + "/reply", query: query, body: rawBody{wordType, r.File}}, &received)
-	return received, err
+	var answer struct {
+		Received
+		Same bool `json:"same_text"`
+	}
+	err = c.call(ctx, request{method: http.MethodPost, path: turnPath(doc, r.Turn) + "/reply", query: query, body: rawBody{wordType, r.File}}, &answer)
+	answer.SameText = answer.Same
+	return answer.Received, err
 }
 
 // Counter makes one of their changes with other words in the place of some that it inserts, or of all if old is empty, and closes it.

@@ -118,8 +118,13 @@ func receive(ctx context.Context, c *client.Client, doc, path string, r client.R
 		return fmt.Errorf("%s does not say which turn it answers. Add --turn with one of: quillmesh turns %s", path, doc)
 	}
 	received, err := c.Receive(ctx, doc, r)
-	if err == nil {
+	if err == nil && received.SameText {
+		fmt.Printf("It answers turn %s. Our text is the same as theirs. %s\n", r.Turn, describeReply(received))
+	} else if err == nil {
 		fmt.Printf("It answers turn %s. %s\n", r.Turn, describeReply(received))
+		if received.Suggestions == 0 {
+			sayIfAgreed(ctx, c, doc)
+		}
 	} else if client.Code(err) == client.Unsettled {
 		return fmt.Errorf("%w\nNothing was changed. Decide any such changes first, or add --replace", err)
 	}
@@ -129,4 +134,27 @@ func receive(ctx context.Context, c *client.Client, doc, path string, r client.R
 func describeReply(r client.Received) string {
 	counts := fmt.Sprintf("Suggestions: %d. Of those, untracked: %d. Comments: %d.", r.Suggestions, r.Untracked, r.Comments)
 	return strings.TrimSpace(counts + "\n" + r.Warning)
+}
+
+// sayIfAgreed follows a reply with no new changes, and comes before a clean export, which may be signed.
+// It says nothing of a document that has had no turn.
+func sayIfAgreed(ctx context.Context, c *client.Client, doc string) {
+	turns, err := c.Turns(ctx, doc)
+	if err == nil && len(turns) == 0 {
+		return
+	}
+	differences, hasReply := 0, slices.ContainsFunc(turns, func(turn client.Turn) bool { return len(turn.Replies) > 0 })
+	if hasReply && err == nil {
+		differences, err = c.Differences(ctx, doc)
+	}
+	switch {
+	case err != nil:
+		fmt.Fprintf(os.Stderr, "Warning: the text could not be compared with the other side's: %v\n", err)
+	case !hasReply:
+		fmt.Fprintln(os.Stderr, "Warning: the other side has not answered, so this text is not agreed.")
+	case differences > 0:
+		fmt.Fprintf(os.Stderr, "Warning: this text is not the same as the other side's last file, so it is not agreed. Places that differ: %d. To show them, run: quillmesh send %s FILE\n", differences, doc)
+	default:
+		fmt.Fprintln(os.Stderr, "This text is the same as the other side's last file.")
+	}
 }

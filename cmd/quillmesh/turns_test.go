@@ -37,6 +37,15 @@ func TestNegotiatingFromTheCommandLine(test *testing.T) {
 	t.says("Suggestions: 0.", "receive", "ours", "unmarked.docx", "--turn", "one")
 	t.refuses("our own copy", "receive", "ours", "1.docx")
 
+	// A clean file may be signed, so the command says whether they have its text.
+	t.says("not the same as the other side's last file", "export", "ours", "final.docx", "--clean")
+	theirs, err := client.All(c.Suggestions(t.Context(), "ours", "", client.ReadOptions{Fresh: true}))
+	t.check(err)
+	_, err = c.Accept(t.Context(), "ours", theirs.Items[0].ID)
+	t.check(err)
+	t.says("Our text is the same as theirs", "receive", "ours", "2.docx")
+	t.says("This text is the same", "export", "ours", "final.docx", "--clean")
+
 	// Another deal's file is taken, but a person must say that it is right before its words go out.
 	t.says("", "import", "other", "1.docx")
 	was, err = c.Read(t.Context(), "other", client.ReadOptions{})

@@ -40,6 +40,9 @@ func importWord(ctx context.Context, c *client.Client, doc, path string) error {
 }
 
 func exportWord(ctx context.Context, c *client.Client, doc, path string, options client.WordOptions) error {
+	if options.Clean {
+		sayIfAgreed(ctx, c, doc)
+	}
 	var file bytes.Buffer
 	err := c.ExportWordWith(ctx, doc, options, &file)
 	if client.Code(err) == client.Unsettled {
@@ -65,7 +68,7 @@ func warnOfItemsToCheck(ctx context.Context, c *client.Client, doc string) error
 			return fmt.Errorf("looking for items to check: %w", err)
 		}
 		if len(page.Items) > 0 {
-			fmt.Fprintf(os.Stderr, "Warning: it has items to check, so a note or a reference may be missing or misplaced. Before you send it, see: quillmesh to-check %s\n", doc)
+			fmt.Fprintf(os.Stderr, "Warning: it has items to check, so a clause, a note or a reference may be wrong, missing or misplaced. Before you send it, see: quillmesh to-check %s\n", doc)
 			break
 		}
 	}

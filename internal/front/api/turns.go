@@ -41,6 +41,7 @@ type previewAnswer struct {
 type replyAnswer struct {
 	docx.ReplyCounts
 	word.Caution
+	word.Agreement
 }
 
 var (
@@ -162,7 +163,7 @@ func (s *server) receiveReply(c *call) error {
 	if err != nil {
 		return err
 	}
-	return c.replyCreated(received.IsNew, replyAnswer{received.ReplyCounts, received.Caution})
+	return c.replyCreated(received.IsNew, replyAnswer{received.ReplyCounts, received.Caution, received.Agreement})
 }
 
 func (s *server) whichTurn(c *call) error {

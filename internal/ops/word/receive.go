@@ -27,6 +27,7 @@ type Receiving struct {
 type Received struct {
 	docx.ReplyCounts
 	Caution
+	Agreement
 	IsNew bool
 }
 
@@ -90,7 +91,10 @@ func (o *Ops) receiveHere(ctx context.Context, q Receiving) (Received, error) {
 		s.version.EmitAside(s.plan, &s.body)
 		return err
 	})
-	return Received{reply.Counts, reply.caution(), isNew}, err
+	if err != nil {
+		return Received{}, err
+	}
+	return Received{reply.Counts, reply.caution(), o.agreementAfter(ctx, q.Terms, isNew && reply.Counts.Suggestions > 0), isNew}, nil
 }
 
 // A recognition asks which turn a file answers, given its marks.

@@ -137,8 +137,11 @@ func (o *Ops) nextFileHere(ctx context.Context, q Sending) (file WordFile, err e
 		s := stepping{step: step{UnixMS: o.node.StampMS()}, Reading: r, earlier: negotiationOf(r), version: r.Open(), memory: o.allowance(q.Caller)}
 		defer s.memory.repay()
 		err := o.writeTurn(writing, q, &s)
-		lastReply, _ := s.earlier.last(step.isReply)
-		file.Bytes, file.Preview = s.file, Preview{s.preview, lastReply.caution()}
+		lastReply, hasReply := s.earlier.last(step.isReply)
+		file.Bytes, file.Preview = s.file, Preview{TurnPreview: s.preview, Caution: lastReply.caution()}
+		if hasReply && err == nil {
+			file.Preview.Agreement = agreementOf(s.preview)
+		}
 		return err
 	})
 	return file, o.work.KeepPage(ctx, q.Caller, &file, err)

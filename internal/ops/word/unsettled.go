@@ -57,7 +57,7 @@ func openConflict(r *replica.Reading) error {
 
 func refusalOf(items []read.Item, err error) error {
 	if len(items) > 0 {
-		return problem.New(problem.Unsettled, "this document's list To check is not empty, so a note or a reference may be missing or misplaced in the file: "+
+		return problem.New(problem.Unsettled, "this document's list To check is not empty, so a clause, a note or a reference may be wrong, missing or misplaced in the file: "+
 			"confirm, place or remove its items (%d), or add force=true", len(items))
 	}
 	return err

@@ -113,6 +113,7 @@ type WordFile struct {
 type Preview struct {
 	docx.TurnPreview
 	Caution // of their last reply
+	Agreement
 }
 
 func (f *WordFile) Arrived(time.Time) { f.Of.Staleness = time.Since(f.Of.AsOf) }

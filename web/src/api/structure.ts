@@ -50,5 +50,11 @@ export interface ItemToCheck extends rest.ItemToCheck {
     | "removed"
     | "tracked"
     | "unread"
-    | "uncounted";
+    | "uncounted"
+    | "raced_move"
+    | "mixed_figure"
+    | "mixed_words"
+    | "displaced"
+    | "half_move"
+    | "unreverted";
 }

@@ -9,7 +9,7 @@ import type { Suggestion } from "./review";
 export type Caution = Pick<Received, "unmarked" | "warning">;
 
 /** `suggestions` includes those that are `untracked`. */
-export type Received = rest.ReplyCounts;
+export type Received = rest.ReplyCounts & { same_text?: boolean };
 
 export interface Turn extends rest.Turn {
   /** What it was tracked against. */
@@ -49,6 +49,11 @@ export class Negotiation {
   /** Records nothing. It throws `unsettled` as `send` would. */
   preview(terms: TurnTerms, signal?: AbortSignal): Promise<TurnPreview> {
     return this.client.call(`${docPath(this.doc)}/next-turn`, { query: { ...terms } }, signal);
+  }
+
+  /** Compares the agreed text with their last file, which must have come. */
+  compare(signal?: AbortSignal): Promise<TurnPreview> {
+    return this.client.call(`${docPath(this.doc)}/next-turn`, { query: { force: true } }, signal);
   }
 
   /** Records that a version goes to the other side: that of a preview, or else the present one. */

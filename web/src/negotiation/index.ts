@@ -27,6 +27,12 @@ function describe({ suggestions, untracked, comments }: Received): string {
   return `${changes} and ${plural(comments, "new comment")}`;
 }
 
+/** An answer with no new changes is agreement only if we have changed and rejected nothing since. */
+function verdictOn({ suggestions, same_text }: Received): string {
+  if (suggestions > 0 || same_text === undefined) return "";
+  return same_text ? " Our text is the same as theirs." : " Our text is not the same as theirs, so it is not agreed. Send another turn.";
+}
+
 /** Sends the document to the other side, takes in their answers, and lists those turns. */
 export class NegotiationTools {
   private list = h("div");
@@ -162,7 +168,9 @@ export class NegotiationTools {
     });
     if (!received) return;
     const age = turn === turns.at(-1)!.id ? "" : ", which is not the latest";
-    tell(`${file.name} answers ${nameOf(turns, turn)}${age}. It has ${describe(received)}. ${received.warning ?? ""}`.trim());
+    tell(
+      `${file.name} answers ${nameOf(turns, turn)}${age}. It has ${describe(received)}.${verdictOn(received)} ${received.warning ?? ""}`.trim(),
+    );
     void this.refresh();
     if (received.suggestions + received.comments === 0) return;
     this.editor.view.noteOtherStep({ what: "take in their answer" });

@@ -50,11 +50,19 @@ const reasons: Record<ItemToCheck["reason"], string> = {
     "It has tracked changes, which cannot be decided here. Confirm it to sign with the first wording. A turn sends them back undecided.",
   unread: "Look at this in the Word file that was opened, and then confirm it.",
   uncounted: "Word may count this field in another way. Compare the numbers of the clauses behind it with Word's, and confirm it.",
+  raced_move:
+    "A clause was moved or cut while it, or the text beside it, was changed. See that each clause is there once and whole, and confirm it.",
+  mixed_figure: "Two changes each altered a part of one figure here, so it may be neither's. Correct it if need be, and confirm it.",
+  mixed_words: "These words came from an unsettled conflict, so two wordings may run together. Correct them if need be, and confirm them.",
+  displaced: "A conflict was settled here after the words around it had gone. Remove any stray words, and confirm it.",
+  half_move: "Only a part of their move has been accepted, so the clause is there twice or not at all. Accept the rest, or confirm this.",
+  unreverted: "A revert has left this clause alone, since it was moved or changed meanwhile. Correct it by hand, and confirm it.",
   in_text: "Word hides these words, but agents can read them. Confirm to take them out of the text.",
 };
 
 const canBePlaced = ({ reason }: Item) => ["moved", "lost", "broken", "renumbered", "torn", "in_cell"].includes(reason);
-const canBeRemoved = ({ kind, place }: Item) => !place || !["table", "clause", "typed_reference", "formatting", "file"].includes(kind);
+const canBeRemoved = ({ kind, place }: Item) =>
+  !place || !["table", "clause", "typed_reference", "formatting", "wording", "file"].includes(kind);
 
 /** The list To check, grouped by the edit that caused each item, and a mark on each that is in the text. */
 export class ToCheck {

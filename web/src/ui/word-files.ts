@@ -5,7 +5,7 @@ import { h } from "./dom";
 import { endNotice, goAndTell, smallDialog, tell } from "./frame";
 import { askForStart } from "./matter-choice";
 import { displayName, mayEdit, type Visit } from "./visit";
-import { nameFor, sentence, toTitle } from "./words";
+import { nameFor, plural, sentence, toTitle } from "./words";
 
 const mostNamesakes = 20;
 const downloadPatienceMs = 20_000;
@@ -17,7 +17,7 @@ const unsettledWarning =
   "This document has conflicts that nobody has settled. The rival wordings will run together in the file, with nothing to mark them. " +
   "To settle them, cancel and press Conflicts.\n\nDownload it anyway?";
 const uncheckedWarning =
-  "This document has notes, links or references that an edit has moved or left without a place. One that has no place will not be in the file. " +
+  "This document has clauses, notes, links or references that an edit has left in doubt. One that has no place will not be in the file. " +
   "To deal with them, cancel and press To check.\n\nDownload it anyway?";
 
 let takeDropped: (files: File[]) => void;
@@ -176,8 +176,28 @@ export async function downloadWordFile(
   version: string,
   { query, suffix }: Edition,
 ): Promise<void> {
+  const agreement = "clean" in query ? await agreementOn(visit.client, doc) : undefined;
+  if (agreement?.doubt && !confirm(`${agreement.doubt}\n\nDownload it anyway?`)) return;
   const file = await wordFileOf(visit, doc, version, query);
-  if (file) saveFile(file, `${title}${suffix}.docx`);
+  if (!file) return;
+  if (agreement && !agreement.doubt) tell("This text is the same as the other side's last file.");
+  saveFile(file, `${title}${suffix}.docx`);
+}
+
+/** A clean file may be signed, so the person is told whether the other side has its text. It gives nothing if no turn has been sent. */
+async function agreementOn(client: Client, doc: string): Promise<{ doubt?: string } | undefined> {
+  const [negotiation, signal] = [client.negotiation(doc), AbortSignal.timeout(downloadPatienceMs)];
+  const { turns } = await negotiation.turns(signal);
+  if (turns.length === 0) return;
+  if (turns.every(({ replies }) => replies.length === 0)) return { doubt: "The other side has not answered, so this text is not agreed." };
+  const compared = await negotiation.compare(signal).catch(() => undefined);
+  if (!compared) return { doubt: "This text could not be compared with the other side's last file." };
+  if (compared.changes.length === 0) return {};
+  return {
+    doubt:
+      `This text differs from the other side's last file in ${plural(compared.changes.length, "place")}, so it is not agreed. ` +
+      "To see where, cancel and press Negotiation, and then Send to the other side.",
+  };
 }
 
 /** It gives nothing if the person takes a warning to heart. */
