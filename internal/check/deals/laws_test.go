@@ -1,0 +1,152 @@
+package deals
+
+import (
+	"flag"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"quillmesh.dev/quillmesh/client"
+	"quillmesh.dev/quillmesh/internal/lab"
+	"quillmesh.dev/quillmesh/internal/lab/labtest"
+)
+
+var (
+	firstSeed = flag.Uint64("first", 0, "the seed of the first deal")
+	seeds     = flag.Uint64("seeds", 200, "how many deals to draw")
+)
+
+func start(t *testing.T) labtest.Client {
+	return labtest.Client{T: t, Cluster: labtest.Start(t, lab.Config{Delays: &lab.Delays{}}), HTTP: http.DefaultClient}
+}
+
+func TestWhatIsSignedIsWhatSomebodyMeant(t *testing.T) {
+	cluster := start(t)
+	var refused atomic.Uint64
+	t.Run("seed", func(t *testing.T) {
+		for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+			t.Run(fmt.Sprint(seed), func(t *testing.T) {
+				t.Parallel()
+				d := begin(t, cluster, draw(seed))
+				if d.play(d.steps...); d.finish() == "" {
+					refused.Add(1)
+				}
+			})
+		}
+	})
+	t.Logf("%d of %d deals end with something to check", refused.Load(), *seeds)
+	if *seeds >= 100 && refused.Load() > *seeds/4 {
+		t.Error("the laws are kept by refusing ordinary work")
+	}
+}
+
+func rewords(by, clause string, behind int) step {
+	return step{do: reword, by: by, clause: clause, slot: wordSlot, salt: uint64(by[len(by)-1]), mode: "merge", behind: behind}
+}
+
+func retypes(by, clause string, behind int, salt uint64) step {
+	return step{do: reword, by: by, clause: clause, isOfOneDigit: true, salt: salt, mode: "merge", behind: behind}
+}
+
+func moves(by, clause, before string, behind int) step {
+	return step{do: move, by: by, clause: clause, before: before, mode: "merge", behind: behind}
+}
+
+func deletes(by, clause string, behind int) step {
+	return step{do: remove, by: by, clause: clause, mode: "merge", behind: behind}
+}
+
+func (s step) in(mode string) step { s.mode = mode; return s }
+func (s step) inNewTab() step      { s.isInNewTab = true; return s }
+func (s step) untracked() step     { s.isUntracked = true; return s }
+
+// Each story ends with an item for its reason, which a person can confirm. One with no reason is signed.
+func TestEachKindOfClashIsListedOrAvoided(t *testing.T) {
+	const a, b, c = "editor-1", "editor-2", "editor-3"
+	sends, receives, settles, decides := step{do: send}, step{do: receive}, step{do: settle}, step{do: decide}
+	comments := step{do: comment, by: c, clause: "Fees"}
+	rivals := []step{rewords(a, "Fees", 0), rewords(b, "Fees", 1)}
+	cluster := start(t)
+	for _, story := range []struct {
+		name, reason string
+		steps        []step
+	}{
+		{"two digits", "mixed_figure", []step{retypes(a, "Fees", 0, saltOfFirstDigit), retypes(b, "Fees", 1, saltOfLastDigit)}},
+		{"two digits in two clauses", "", []step{retypes(a, "Fees", 0, saltOfFirstDigit), retypes(b, "Audit", 1, saltOfLastDigit)}},
+		{"a suggested digit", "", []step{retypes(a, "Fees", 0, saltOfFirstDigit).in("suggest"), retypes(b, "Fees", 0, saltOfLastDigit)}},
+		{"their digit", "", []step{sends, retypes(them, "Fees", 0, saltOfFirstDigit), receives, retypes(b, "Fees", 0, saltOfLastDigit)}},
+		{"two moves", "raced_move", []step{moves(a, "Fees", "Audit", 0), moves(b, "Fees", "Storage", 1)}},
+		{"a move and a rewording", "raced_move", []step{moves(a, "Fees", "Audit", 0), rewords(b, "Fees", 1)}},
+		{"a move and a comment", "raced_move", []step{rewords(a, "Audit", 0), comments, moves(b, "Fees", "Storage", 1)}},
+		{"a deletion and a rewording", "", []step{deletes(a, "Fees", 0), rewords(b, "Fees", 1)}},
+		{"one author deletes and rewords", "raced_move", []step{deletes(a, "Fees", 0), rewords(a, "Fees", 1).inNewTab()}},
+		{"one author rewords and deletes", "raced_move", []step{rewords(a, "Fees", 0), deletes(a, "Fees", 1).inNewTab()}},
+		{"a conflict is settled", "", rivals},
+		{"a conflict is moved", "mixed_words", append(slices.Clip(rivals), moves(c, "Fees", "Audit", 0))},
+		{"a conflict is deleted", "displaced", append(slices.Clip(rivals), deletes(c, "Fees", 0))},
+		{"a conflict is restored", "mixed_words", append(slices.Clip(rivals), settles, step{do: restore, behind: 1})},
+		{"a settlement is reverted", "mixed_words", append(slices.Clip(rivals), settles, step{do: revert, by: "partner"})},
+		{"moved words are reverted", "unreverted", []step{rewords(a, "Fees", 0), moves(b, "Fees", "Audit", 0), {do: revert, by: a}}},
+		{"a reworded move is reverted", "unreverted", []step{moves(a, "Fees", "Audit", 0), rewords(b, "Fees", 0), {do: revert, by: a}}},
+		{"words that they moved are reverted", "unreverted", []step{rewords(a, "Fees", 0), sends, moves(them, "Fees", "Audit", 0), receives, decides, {do: revert, by: a}}},
+		{"a commented move is reverted", "", []step{moves(a, "Fees", "Audit", 0), comments, {do: revert, by: a}}},
+		{"a commented move is restored", "", []step{moves(a, "Fees", "Audit", 0), comments, {do: restore, behind: 1}}},
+		{"we comment on their move", "", []step{sends, moves(them, "Fees", "Audit", 0), rewords(them, "Fees", 0), receives, comments}},
+		{"we reword their move", "", []step{sends, moves(them, "Fees", "Audit", 0), receives, rewords(a, "Fees", 0)}},
+		{"both sides move", "", []step{sends, moves(a, "Fees", "Insurance", 0), moves(them, "Fees", "Storage", 0), receives}},
+		{"their move hides a word", "", []step{sends, rewords(them, "Fees", 0).untracked(), moves(them, "Fees", "Audit", 0), receives}},
+	} {
+		t.Run(story.name, func(t *testing.T) {
+			d := begin(t, cluster, script{steps: story.steps, rejectsUntracked: true})
+			d.play(d.steps...)
+			signed, items := d.finish(), d.toCheck()
+			if hasReason := func(it client.ItemToCheck) bool { return it.Reason == story.reason }; signed == "" && !slices.ContainsFunc(items, hasReason) || signed != "" && story.reason != "" {
+				t.Fatalf("signed %q, and listed %+v", signed, items)
+			}
+			for _, it := range items {
+				d.post("structure", object{"author": "partner", "operations": []object{{"op": "confirm", "id": it.ID}}})
+			}
+			d.must(0, "GET /docx?clean=true", nil)
+		})
+	}
+}
+
+// These give steps that retype the first digit of a figure, and its last.
+var saltOfFirstDigit, saltOfLastDigit = saltOfDigit(0), saltOfDigit(len(firstValues[figureSlot]) - 1)
+
+func saltOfDigit(at int) (salt uint64) {
+	for (step{isOfOneDigit: true, salt: salt}).rewordingOf(firstValues[figureSlot]).from != at {
+		salt++
+	}
+	return salt
+}
+
+func TestAReplySaysWhetherBothSidesHaveOneText(t *testing.T) {
+	d := begin(t, start(t), script{rejectsUntracked: true})
+	want := func(isSame bool, answer labtest.Reply) {
+		t.Helper()
+		if !strings.Contains(answer.Body, fmt.Sprintf(`"same_text":%t`, isSame)) {
+			t.Fatalf("want %t in %v", isSame, answer)
+		}
+	}
+	nextTurn := func() labtest.Reply { return d.must(0, "GET /next-turn", nil) }
+	d.play(rewords("editor-1", "Fees", 0), step{do: send})
+	want(true, d.receive())
+	d.play(rewords("editor-1", "Audit", 0))
+	want(false, nextTurn())
+	want(false, d.receive())
+
+	d.theirs = nil
+	d.play(step{do: send}, rewords(them, "Storage", 0))
+	want(false, d.receive())
+	want(false, nextTurn())
+	d.decide("")
+	want(true, nextTurn())
+
+	d.theirs = nil
+	d.play(step{do: send}, rewords(them, "Notices", 0).untracked(), step{do: receive}, step{do: decide})
+	want(false, d.receive()) // It has no new changes, but we have rejected the one that it repeats.
+}
