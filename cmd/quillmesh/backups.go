@@ -92,6 +92,9 @@ func verifyBackupsCommand() *cobra.Command {
 					fmt.Printf("%s: up to %s\n", site.Name, site.Latest.Format(toTheMillisecond))
 				}
 			}
+			for _, name := range summary.Remnants {
+				fmt.Printf("%s: not used, since its beginning has been deleted from the store\n", name)
+			}
 			pieces, err := from.Verify(command.Context(), catalog)
 			if err := errors.Join(unfit, err); err != nil {
 				return err

@@ -8,23 +8,19 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
-
 	"quillmesh.dev/quillmesh/internal/node/backup/objects"
-)
-
-const (
-	runPrefix = "run-"
-	// atOnce is how many requests may be open at a store.
-	atOnce = 8
 )
 
 // Catalog is what a store has of one cluster.
 type Catalog struct {
-	runs    []*run
-	horizon int64 // earlier times have been given up
-	all     [partCount][]located
-	kept    [partCount][]located
+	runs        []*run
+	foreign     []*run // of other clusters
+	remnants    []*run
+	horizons    []string // the names of their records
+	countedFrom int64    // the time that the horizon was counted back from, if that is known
+	horizon     int64    // earlier times have been given up
+	all         [partCount][]located
+	kept        [partCount][]located
 
 	until    map[string]int64 // the branches of the lineage that is followed, and how far each belongs to it
 	choice   choice
@@ -38,39 +34,24 @@ type located struct {
 	run *run
 }
 
-func loadRuns(ctx context.Context, from objects.Store) ([]*run, error) {
-	names, err := from.List(ctx, "")
-	if err != nil {
-		return nil, fmt.Errorf("list the backups: %w", err)
-	}
-	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, runPrefix) })
-	runs := make([]*run, len(names))
-	var loading errgroup.Group
-	loading.SetLimit(atOnce)
-	for i, name := range names {
-		loading.Go(func() (err error) {
-			if runs[i], err = loadRun(ctx, from, name); errors.Is(err, ErrDamaged) {
-				return fmt.Errorf("%w. To go on without that run, move the folder %s out of the store", err, name)
-			}
-			return err
-		})
-	}
-	err = loading.Wait()
-	return slices.DeleteFunc(runs, func(r *run) bool { return r == nil }), err
-}
-
 // Load reads no piece, and needs no key. The cluster's ID may be 0 if the store has only one.
 func Load(ctx context.Context, from objects.Store, cluster uint64) (*Catalog, error) {
-	runs, err := loadRuns(ctx, from)
+	return load(ctx, from, cluster, nil)
+}
+
+func load(ctx context.Context, from objects.Store, cluster uint64, settled map[string]*run) (*Catalog, error) {
+	runs, names, err := loadRuns(ctx, from, settled)
 	if err != nil {
 		return nil, err
 	}
+	c := &Catalog{remnants: filter(runs, func(r *run) bool { return r.isRemnant })}
+	runs = filter(runs, func(r *run) bool { return !r.isRemnant })
 	if cluster == 0 {
 		if cluster, err = onlyCluster(runs); err != nil {
 			return nil, err
 		}
 	}
-	c := &Catalog{runs: slices.DeleteFunc(runs, func(r *run) bool { return r.Cluster != cluster })}
+	c.runs, c.foreign = filter(runs, func(r *run) bool { return r.Cluster == cluster }), filter(runs, func(r *run) bool { return r.Cluster != cluster })
 	if len(c.runs) == 0 {
 		return nil, errNothing
 	}
@@ -81,11 +62,9 @@ func Load(ctx context.Context, from objects.Store, cluster uint64) (*Catalog, er
 			c.all[s.Part] = append(c.all[s.Part], located{s, r})
 		}
 	}
-	var horizon int64
-	if err := readRecord(ctx, from, horizonName(cluster), &horizon); err != nil && !errors.Is(err, objects.ErrMissing) {
+	if err := c.loadHorizon(ctx, from, cluster, names); err != nil {
 		return nil, err
 	}
-	c.moveHorizon(horizon)
 	_ = c.Follow() // A plan reports it.
 	return c, nil
 }

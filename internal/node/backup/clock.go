@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/node/backup/objects"
+	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 // Times never go back within a run. So a clock that is set back ends the run, and the next one notes beside it how far its dates can be believed.
@@ -32,8 +34,6 @@ type misdated struct {
 	Ended   int64  `json:"ended"`   // the date by which it expires
 }
 
-func misdatedName(run string) string { return run + "/misdated" }
-
 // believed lowers one of the run's dates to a time that it has surely reached.
 func (r *run) believed(at int64) int64 {
 	if r.misdated != nil {
@@ -51,18 +51,15 @@ func (r *run) forExpiry(at int64) int64 {
 }
 
 func (r *run) loadMisdated(ctx context.Context, from objects.Store) error {
-	var note misdated
-	err := readRecord(ctx, from, misdatedName(r.name), &note)
-	if errors.Is(err, objects.ErrMissing) {
-		return nil
-	} else if err == nil && !r.wentOnFrom(note.Segment) {
-		r.misdated = &note
+	notes, err := readLatest[misdated](ctx, from, oldMisdatedName(r.name), r.records)
+	if i := slices.IndexFunc(notes, func(note misdated) bool { return !r.wentOnFrom(note.Segment) }); i >= 0 {
+		r.misdated = &notes[i]
 	}
 	return err
 }
 
 // noteMisdated is called as a run begins, for the others of its site.
-func noteMisdated(ctx context.Context, config Config, c *Catalog, next run) error {
+func noteMisdated(ctx context.Context, config Config, format wire.Format, c *Catalog, next run) error {
 	now := next.End.At
 	if now < c.horizon { // It is this clock that is wrong.
 		return nil
@@ -75,7 +72,8 @@ func noteMisdated(ctx context.Context, config Config, c *Catalog, next run) erro
 		if r.End.At-now > config.Keep.Milliseconds() { // Otherwise it can wait, and a clock that is behind expires nothing early.
 			note.Ended = now
 		}
-		if err := put(ctx, config.Store, encodeRecord(misdatedName(r.name), note)); err != nil {
+		name := fmt.Sprintf("%s-%010d-%013d", oldMisdatedName(r.name), note.Segment, now)
+		if err := putAll(ctx, config.Store, encodeRecords(format, name, oldMisdatedName(r.name), note)); err != nil {
 			return err
 		}
 	}
@@ -99,14 +97,14 @@ func (r *run) lastRightDate(now int64) int64 {
 // pace keeps a process from moving the horizon faster than time passes, whatever any clocks say.
 type pace struct {
 	mu      sync.Mutex
-	allowed int64 // the latest horizon, or 0 before the first look
+	allowed int64 // the latest time that it may count back from, or 0 before the first look
 	looked  time.Duration
 }
 
 // catchUp is the share by which the horizon may gain on the running time, as it must after the whole cluster was stopped.
 const catchUp = 8
 
-// limit takes a horizon that is known to be old enough, and the one that the slowest of all three sites' clocks allows.
+// limit takes a time that is known to have come, and the time by the slowest of all three sites' clocks.
 func (p *pace) limit(known, byAll int64, running time.Duration) int64 {
 	p.mu.Lock()
 	defer p.mu.Unlock()

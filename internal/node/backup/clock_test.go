@@ -56,8 +56,8 @@ func TestAClockThatWasAheadDatesNoLaterBackupAndHidesNoAge(t *testing.T) {
 		s.awaitShipped(shipper)
 		w.store.change(func() { w.store.beforePut = func(context.Context) error { return errors.New("no room") } })
 		s.ahead.Store(0)
-		if w.pass(time.Hour); shipper.Age() != time.Hour {
-			t.Errorf("after an hour with nothing shipped the age is %v", shipper.Age())
+		if w.pass(time.Hour); shipper.lag() != time.Hour {
+			t.Errorf("after an hour with nothing shipped the age is %v", shipper.lag())
 		}
 		shipper.abort()
 		shipper.Stop()

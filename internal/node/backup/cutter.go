@@ -43,8 +43,7 @@ func (t *track) followed() bool { return t.whole.Segment != 0 || t.building.Segm
 // segment is ready to be sent.
 type segment struct {
 	pieces   []object
-	index    *object // nil if it has not changed
-	end      object
+	records  []object // the index if it has changed, and then the end
 	at       int64
 	cutAt    time.Duration // in running time
 	commit   uint64        // the disk's last
@@ -239,6 +238,7 @@ func (c *cutter) addRows(s *segment, h *header, view kv.View, now position, full
 				t.building = base{position: now, Weight: c.End.Weight}
 			}
 			t.building.Bytes += int64(len(piece.content))
+			t.building.Last, t.building.Pieces = now.Segment, t.building.Pieces+1
 			if t.left = left; left != nil {
 				return nil
 			}
@@ -306,18 +306,19 @@ func (c *cutter) finish(s *segment, h header, now position, commits []commit) er
 	for _, piece := range s.pieces {
 		s.bytes += len(piece.content)
 	}
-	c.End = end{now, hashOf(piece.content), c.End.Weight + int64(max(len(piece.content), segmentWeight)), c.End.Heard}
-	s.end = encodeRecord(endName(c.name), c.End)
+	c.End.position, c.End.Hash = now, hashOf(piece.content)
+	c.End.Weight += int64(max(len(piece.content), segmentWeight))
 
 	var building uint64
 	for _, t := range c.parts {
 		building = min(cmp.Or(building, t.building.Segment), cmp.Or(t.building.Segment, building))
 	}
 	if c.changed || building != c.Building {
-		c.Building, c.changed = building, false
-		s.index = new(encodeRecord(indexName(c.name), c.index))
-		s.bytes += len(s.index.content)
+		c.Building, c.changed, c.End.Index = building, false, now.Segment
+		s.records = encodeRecords(h.Format, indexName(c.name, now.Segment), indexName(c.name, 0), c.index)
+		s.bytes += len(s.records[0].content)
 	}
+	s.records = append(s.records, encodeRecords(h.Format, endName(c.name, now.Segment), oldEndName(c.name), c.End)...)
 	return err
 }
 

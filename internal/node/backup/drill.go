@@ -59,7 +59,7 @@ func (s *Shipper) awaitOriginal(ctx context.Context) error {
 
 func (s *Shipper) lastUnderOwnName(ctx context.Context) (last end, err error) {
 	err = s.persist(ctx, 0, func() error {
-		runs, err := loadRuns(ctx, s.config.Store)
+		runs, _, err := loadRuns(ctx, s.config.Store, nil)
 		for _, r := range runs {
 			if r.Cluster == s.source.Cluster() && r.Site == s.source.Site && r.Node == s.source.Node && r.misdated == nil && r.End.At >= last.At {
 				last = r.End

@@ -1,13 +1,10 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,90 +15,94 @@ import (
 // Every node deletes what has expired of every run, since a run's own node may be gone. They need no order among them:
 // what has expired follows from the indexes and the horizon, and the horizon is written first.
 
-var errRunLost = errors.New("the store has lost some of what this node shipped")
-
 // errAlone is how a folder shows that is not the same at every site, as when a shared one is not mounted.
 var errAlone = errors.New("no other site ships to this store, so it can neither restore the cluster nor expire: give all three the same one")
 
 var errMayBeADrill = errors.New("the cluster that this one was restored from has gone on shipping. If this is a drill, take [backup] out of its cluster file. If not, move the other's runs out of the store")
 
-// tend deletes what has expired, and looks whether the node's own run is still there. It returns that run's first segment that is kept.
-func tend(ctx context.Context, config Config, own run, clock *Tap, pace *pace) (floor uint64, err error) {
-	if found, err := loadRun(ctx, config.Store, own.name); found == nil && (err == nil || errors.Is(err, ErrDamaged)) {
-		return 0, errors.Join(errRunLost, err)
-	}
+// tend deletes what has expired. It returns the first segment of the node's own run that is kept.
+func tend(ctx context.Context, config Config, source Source, own run, pace *pace) (floor uint64, err error) {
 	c, err := Load(ctx, config.Store, own.Cluster)
 	if err != nil {
+		if r, _ := loadRun(ctx, config.Store, own.name); r != nil { // Another run's damage must not let this one's records pile up.
+			err = errors.Join(err, deleteAll(ctx, config.Store, r.superseded()))
+		}
 		return 0, err
 	}
 	if r := c.run(own.name); r != nil {
 		floor = c.floor(r)
-		if err := checkBases(ctx, config.Store, r); err != nil {
-			return 0, err
+	}
+	for _, r := range c.runs {
+		if r.name == own.name || r.Site == own.Site && r.Node == own.Node {
+			err = errors.Join(err, deleteAll(ctx, config.Store, r.superseded()))
 		}
 	}
-	if len(c.Sites()) == 1 {
+	now := source.Tap.now().UnixMilli()
+	switch {
+	case len(c.Sites()) == 1:
 		return floor, errAlone
-	}
-	if c.mayBeADrill(own.Restore) {
+	case c.mayBeADrill(own.Restore):
 		return floor, errMayBeADrill
-	}
-	now := clock.now().UnixMilli()
-	if now < c.horizon {
+	case now < c.horizon:
 		return floor, errBeforeHorizon(c.horizon)
 	}
-	return floor, c.expire(ctx, config.Store, own.Cluster, c.nextHorizon(now, clock.running(), config.Keep, pace))
-}
-
-// checkBases looks for the oldest piece that a run goes on from. A bucket's own rule of expiry would take that one first.
-func checkBases(ctx context.Context, in objects.Store, r *run) error {
-	oldest := r.End.Segment
-	for _, s := range r.Stretches {
-		if s.To.Segment == 0 {
-			oldest = min(oldest, s.Base.Segment)
+	reach, _ := c.reachOf(own.Restore) // The age shows a store that restores nothing.
+	if next := c.nextHorizon(min(now, reach), source.Tap.running(), config.Keep, pace); next.At > c.horizon {
+		if err := c.writeHorizon(ctx, config.Store, source.Format(), next); err != nil {
+			return floor, err
 		}
 	}
-	if oldest == 0 {
-		return nil
-	}
-	_, err := get(ctx, in, segmentName(r.name, oldest))
-	if errors.Is(err, ErrDamaged) {
-		return errors.Join(errRunLost, err)
-	}
-	return err
+	return floor, errors.Join(err, c.expire(ctx, config.Store, now))
 }
 
-// nextHorizon counts back from a time that two sites have reached, so a failure to ship deletes nothing. The pace sees to wrong clocks.
-func (c *Catalog) nextHorizon(now int64, running, keep time.Duration, pace *pace) int64 {
-	latest := map[string]int64{}
-	for _, r := range c.runs {
-		latest[r.Site] = max(latest[r.Site], r.believed(r.End.At))
-	}
-	byAll := min(now, slices.Min(slices.Collect(maps.Values(latest)))) - keep.Milliseconds()
-	known := cmp.Or(c.horizon, byAll)
-	if len(latest) < mesh.Sites {
-		byAll = 0
-	}
-	return min(min(now, secondLatest(latest))-keep.Milliseconds(), pace.limit(known, byAll, running))
-}
-
-func (c *Catalog) expire(ctx context.Context, in objects.Store, cluster uint64, horizon int64) error {
-	if horizon > c.horizon {
-		if err := put(ctx, in, encodeRecord(horizonName(cluster), horizon)); err != nil {
-			return err
+func (c *Catalog) expire(ctx context.Context, in objects.Store, now int64) (failures error) {
+	for _, r := range slices.Concat(c.runs, c.remnants) {
+		var err error
+		if r.isRemnant && r.End.At == 0 { // It is given a date to expire by, since its folder may be in the middle of being copied.
+			err = put(ctx, in, encodeRecord(fmt.Sprintf("%s-%013d", endName(r.name, 0), now), end{position: position{At: now}}))
+		} else if floor := c.floor(r); floor == 0 {
+			err = deleteRun(ctx, in, r)
+		} else if !r.isRemnant {
+			err = deleteBefore(ctx, in, r.name, floor)
 		}
-		c.moveHorizon(horizon)
-	}
-	var failures error
-	for _, r := range c.runs {
-		if err := deleteBefore(ctx, in, r.name, c.floor(r)); err != nil {
+		if err != nil {
 			failures = errors.Join(failures, fmt.Errorf("delete from %s: %w", r.name, err))
 		}
 	}
-	return failures
+	const keptHorizons = 2 * mesh.Sites // Somebody may be about to read one.
+	return errors.Join(failures, deleteAll(ctx, in, c.horizons[:max(len(c.horizons)-keptHorizons, 0)]))
 }
 
-// deleteBefore deletes a run's segments before the given one, or the whole run if that is 0.
+// deleteRun leaves at every step a run that can be read: the latest end outlasts the others and the pieces, and the indexes outlast that.
+func deleteRun(ctx context.Context, in objects.Store, r *run) error {
+	if err := deleteBefore(ctx, in, r.name, 0); err != nil {
+		return err
+	}
+	first, oldEnd := indexName(r.name, 0), oldEndName(r.name)
+	names := filter(r.records, func(name string) bool { return name != first && name != oldEnd })
+	if r.oldEnd == r.End.Segment {
+		names = slices.Insert(names, len(versionsOf(oldEnd, names)), oldEnd)
+	} else {
+		names = slices.Insert(names, 0, oldEnd)
+	}
+	for _, name := range append(names, first) {
+		if err := in.Delete(ctx, name); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func deleteAll(ctx context.Context, in objects.Store, names []string) error {
+	var deleting errgroup.Group
+	deleting.SetLimit(atOnce)
+	for _, name := range names {
+		deleting.Go(func() error { return in.Delete(ctx, name) })
+	}
+	return deleting.Wait()
+}
+
+// deleteBefore deletes a run's segments before the given one, or all of them if that is 0.
 func deleteBefore(ctx context.Context, in objects.Store, run string, floor uint64) error {
 	if floor == 1 {
 		return nil
@@ -116,25 +117,12 @@ func deleteBefore(ctx context.Context, in objects.Store, run string, floor uint6
 			break
 		}
 		names, err := in.List(ctx, group)
-		var deleting errgroup.Group
-		deleting.SetLimit(atOnce)
-		for _, name := range names {
-			if name = group + "/" + name; !isKept(name) {
-				deleting.Go(func() error { return in.Delete(ctx, name) })
-			}
+		for i, name := range names {
+			names[i] = group + "/" + name
 		}
-		if err := errors.Join(err, deleting.Wait()); err != nil {
+		if err := errors.Join(err, deleteAll(ctx, in, slices.DeleteFunc(names, isKept))); err != nil {
 			return err
 		}
 	}
-	if floor != 0 {
-		return nil
-	}
-	if err := in.Delete(ctx, endName(run)); err != nil {
-		return err
-	}
-	if err := in.Delete(ctx, indexName(run)); err != nil {
-		return err
-	}
-	return in.Delete(ctx, misdatedName(run))
+	return nil
 }

@@ -2,13 +2,7 @@ package backup
 
 import (
 	"cmp"
-	"context"
-	"errors"
-	"fmt"
-	"slices"
 	"time"
-
-	"quillmesh.dev/quillmesh/internal/node/backup/objects"
 )
 
 // position is the end of a segment. Segments count from 1.
@@ -31,6 +25,9 @@ type base struct {
 	position       // of its first rows
 	Bytes    int64 `json:"bytes"`
 	Weight   int64 `json:"weight"` // the run's, as it began
+	// Last is the segment of its last rows, and Pieces counts the pieces that have any. Release 0.4 says neither.
+	Last   uint64 `json:"last,omitzero"`
+	Pieces int    `json:"pieces,omitzero"`
 }
 
 // index is written only when it changes, before the run's end moves past that change.
@@ -64,23 +61,14 @@ type Pool struct {
 type end struct {
 	position
 	Hash   []byte `json:"hash"`
-	Weight int64  `json:"weight"` // what the commits so far would cost a restore, as bytes
+	Weight int64  `json:"weight"`         // what the commits so far would cost a restore, as bytes
+	Index  uint64 `json:"index,omitzero"` // the segment that wrote the current one
 	// Heard is where the node last heard another site, if that was before this segment. Alone, a site can commit nothing.
 	Heard position `json:"heard,omitzero"`
 }
 
 // worked is as far as the run's cluster may have committed anything with it.
 func (e end) worked() position { return cmp.Or(e.Heard, e.position) }
-
-func indexName(run string) string { return run + "/index" }
-func endName(run string) string   { return run + "/end" }
-
-// run is an index as a reader finds it, with the latest end.
-type run struct {
-	name string
-	index
-	misdated *misdated // nil if its dates are believed
-}
 
 // last is where a stretch of the run ends, so far.
 func (r *run) last(s stretch) position {
@@ -90,53 +78,13 @@ func (r *run) last(s stretch) position {
 	return s.To
 }
 
-// loadRun returns nil if nothing of the run is left.
-func loadRun(ctx context.Context, from objects.Store, name string) (*run, error) {
-	r := &run{name: name}
-	var latest end
-	noEnd := readRecord(ctx, from, endName(name), &latest) // first, so that the index is no older
-	if noEnd != nil && !errors.Is(noEnd, objects.ErrMissing) {
-		return nil, noEnd
-	}
-	err := readRecord(ctx, from, indexName(name), &r.index)
-	if errors.Is(err, objects.ErrMissing) && noEnd != nil {
-		if pieces, listErr := hasPieces(ctx, from, name); !pieces {
-			return nil, listErr
+// restsOn is the first segment of the oldest base that the run goes on from.
+func (r *run) restsOn() uint64 {
+	oldest := cmp.Or(r.Building, r.End.Segment)
+	for _, s := range r.Stretches {
+		if s.To.Segment == 0 {
+			oldest = min(oldest, s.Base.Segment)
 		}
 	}
-	if err != nil {
-		return nil, err
-	}
-	if slices.ContainsFunc(r.Stretches, func(s stretch) bool { return s.Part >= partCount }) {
-		return nil, damaged(indexName(name), "it lists a part that no node has")
-	}
-	if noEnd != nil { // A run writes its end before its first piece, and that is deleted after its last.
-		if pieces, err := hasPieces(ctx, from, name); err != nil {
-			return nil, err
-		} else if pieces {
-			if err := readRecord(ctx, from, endName(name), &latest); err != nil {
-				return nil, err
-			}
-			return loadRun(ctx, from, name) // It has only just begun.
-		}
-	}
-	if latest.Segment > r.End.Segment {
-		r.End = latest
-	}
-	if err := r.loadMisdated(ctx, from); err != nil {
-		return nil, err
-	}
-	return r, nil
+	return oldest
 }
-
-func hasPieces(ctx context.Context, from objects.Store, run string) (bool, error) {
-	groups, err := from.List(ctx, run+"/pieces")
-	for _, group := range groups { // Some stores keep empty folders.
-		if pieces, err := from.List(ctx, run+"/pieces/"+group); len(pieces) > 0 || err != nil {
-			return err == nil, err
-		}
-	}
-	return false, err
-}
-
-func horizonName(cluster uint64) string { return fmt.Sprintf("horizon-%016x", cluster) }

@@ -223,7 +223,7 @@ func TestEveryCutMissingSwappedOrAlteredObjectIsNamed(t *testing.T) {
 	s.ship(0)
 	s.ship(0)
 	run, last := s.cutter.name, s.cutter.End.Segment
-	names := []string{indexName(run), endName(run), segmentName(run, 1), rowsName(run, 1, 5), segmentName(run, last-1), erasedName(run, last-1), segmentName(run, last)}
+	names := []string{indexName(run, s.cutter.End.Index), endName(run, last), segmentName(run, 1), rowsName(run, 1, 5), segmentName(run, last-1), erasedName(run, last-1), segmentName(run, last)}
 	forger, err := newPacker(w.config.Recipients)
 	must(t, err)
 	for i, name := range names {
@@ -237,6 +237,11 @@ func TestEveryCutMissingSwappedOrAlteredObjectIsNamed(t *testing.T) {
 			again, err := forger.pack(name, func(write func([]byte)) { write(content) })
 			must(t, err)
 			harms["encrypted anew"] = again.content
+		}
+		if name == endName(run, last) {
+			harms["another run's"] = w.store.objects[endName(w.sites[1].cutter.name, 1)]
+			// Without it, the store is as it was a moment before it was written.
+			delete(harms, "missing")
 		}
 		for harm, content := range harms {
 			if w.store.objects[name] = content; content == nil {
@@ -252,6 +257,12 @@ func TestEveryCutMissingSwappedOrAlteredObjectIsNamed(t *testing.T) {
 		w.store.objects[name] = sound
 	}
 	must(t, w.verify())
+	for _, name := range filter(w.store.names(), func(name string) bool { return strings.HasPrefix(name, oldEndName(run)) }) {
+		delete(w.store.objects, name)
+	}
+	if err := w.verify(); err == nil || !strings.Contains(err.Error(), oldEndName(run)) {
+		t.Errorf("a run with no end gives %v", err)
+	}
 }
 
 // After a power cut, new bases may take an hour.
@@ -278,7 +289,7 @@ func TestAnErasureIsShippedThoughItsShardHasNoNewBaseYet(t *testing.T) {
 func TestANodeSaysThatNoOtherSiteSharesItsStore(t *testing.T) {
 	s := newWorld(t, time.Hour, 1<<20).sites[0]
 	s.ship(0)
-	if _, err := tend(t.Context(), s.config, s.cutter.run, s.source.Tap, s.pace); err != errAlone {
+	if _, err := tend(t.Context(), s.config, s.source, s.cutter.run, s.pace); err != errAlone {
 		t.Errorf("got %v", err)
 	}
 }

@@ -237,7 +237,7 @@ func TestADrillThatOutlivesItsOriginalDoesNotExpireIt(t *testing.T) {
 	copyOf(w.sites).says("real")
 	for range 4 {
 		drill.says("drill")
-		if _, err := tend(t.Context(), w.config, drill[0].cutter.run, drill[0].source.Tap, drill[0].pace); err != errMayBeADrill {
+		if _, err := tend(t.Context(), w.config, drill[0].source, drill[0].cutter.run, drill[0].pace); err != errMayBeADrill {
 			t.Errorf("its expiry gives %v", err)
 		}
 		w.pass(time.Hour)

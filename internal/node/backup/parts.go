@@ -5,13 +5,14 @@
 // Replaying the segments from a base's first rows on gives, once its last have come, that part of the disk as it was at any later commit.
 // The protocol takes such old copies, whatever their ages. journal/decisions/continuous-backups.md says why it is done so.
 //
-//	RUN/index                       which parts the run can restore, and for what times; plain
-//	RUN/end                         its last segment; plain
-//	RUN/misdated                    how far its dates can be believed, if its clock was ahead; plain
+//	RUN/index                       whose the run is; plain
+//	RUN/index-SEGMENT               which parts the run can restore, and for what times; plain
+//	RUN/end-SEGMENT                 says that the segment is whole, and which index is current; plain
+//	RUN/misdated-SEGMENT-TIME       how far its dates can be believed, if its clock was ahead; plain
 //	RUN/pieces/GROUP/SEGMENT        commits; encrypted, like all pieces
 //	RUN/pieces/GROUP/SEGMENT.PART   rows
 //	RUN/pieces/GROUP/SEGMENT.erased the names of erased documents
-//	horizon-CLUSTER                 the earliest time that is still kept; plain
+//	horizon-CLUSTER-TIME-KEEP       the earliest time that is still kept; plain
 package backup
 
 import (

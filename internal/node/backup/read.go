@@ -99,7 +99,7 @@ func (s *readSegment) bearsOut(claim located) error {
 	within := claim.From.Segment <= s.number && s.number <= claim.To.Segment
 	hole := claim.Base.Segment < s.number && s.number <= claim.To.Segment && !s.Shipped[claim.Part]
 	if !begins || hole || within && !s.Whole[claim.Part] || s.number == claim.From.Segment && s.At != claim.From.At {
-		return damaged(indexName(claim.run.name), "what it says of %v is not so in segment %d", claim.Part, s.number)
+		return damaged(indexName(claim.run.name, claim.run.End.Index), "what it says of %v is not so in segment %d", claim.Part, s.number)
 	}
 	return nil
 }

@@ -70,19 +70,39 @@ type Shipper struct {
 	mu            sync.Mutex
 	currentAt     [partCount]time.Duration // in running time
 	pace          pace
+
+	restorableAt time.Duration // as far as the store could restore the cluster, at the last look
+	hasLooked    bool
+	emptyAt      time.Duration // before which the cluster has nothing to restore
 }
 
 // Start ships until Stop.
 func Start(config Config, source Source) *Shipper { return start(config, source, cutEvery) }
 
-func start(config Config, source Source, every time.Duration) *Shipper {
+func newShipper(config Config, source Source, every time.Duration) *Shipper {
 	s := &Shipper{config: config, source: source, every: every, stopping: make(chan struct{}), ended: make(chan struct{})}
-	for p := range s.currentAt {
-		s.currentAt[p] = source.Tap.running()
+	s.restorableAt, s.emptyAt = source.Tap.running(), source.Tap.running()
+	s.setCurrent(s.restorableAt)
+	if source.Cluster() != 0 {
+		s.emptyAt -= source.Tap.now().Sub(timeOf(0))
 	}
+	return s
+}
+
+func (s *Shipper) setCurrent(at time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for p := range s.currentAt {
+		s.currentAt[p] = at
+	}
+}
+
+func start(config Config, source Source, every time.Duration) *Shipper {
+	s := newShipper(config, source, every)
 	ctx, abort := context.WithCancel(context.Background())
 	s.abort = abort
 	last := s.lastStop()
+	go s.keepLooking(ctx)
 	go func() {
 		defer close(s.ended)
 		for ; ; last = (stop{}) {
@@ -137,8 +157,16 @@ func (s *Shipper) withDisk(use func() error) error {
 	return use()
 }
 
-// Age is how far the store is behind this node, in the part where that is most.
+// Age is how long ago the latest time is to which the store was seen to restore the cluster, or this node's lag if that is more.
 func (s *Shipper) Age() time.Duration {
+	lag := s.lag()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return max(lag, s.source.Tap.running()-s.restorableAt)
+}
+
+// lag is how far the store is behind this node, in the part where that is most.
+func (s *Shipper) lag() time.Duration {
 	hosted, now := s.source.Hosted(), s.source.Tap.running()
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -185,14 +213,13 @@ func (s *Shipper) lastStop() (last stop) {
 	return last
 }
 
-// openRun goes on with the last process's run, unless a copy of this disk has done so already.
+// openRun goes on with the last process's run, unless a copy of this disk has done so already, or a stand-in has shipped since.
+// Its run and this one would look like twins.
 func (s *Shipper) openRun(ctx context.Context, last stop) (r run, err error) {
 	var earlier *run
 	if last.Run != "" {
 		err = s.persist(ctx, 0, func() (err error) {
-			if earlier, err = loadRun(ctx, s.config.Store, last.Run); errors.Is(err, ErrDamaged) {
-				return nil
-			}
+			earlier, err = loadIfLatest(ctx, s.config.Store, last.Run)
 			return err
 		})
 	}
@@ -206,28 +233,43 @@ func (s *Shipper) openRun(ctx context.Context, last stop) (r run, err error) {
 	if err := s.withDisk(func() (err error) { r.Choice, err = readChoice(s.source.Tap.disk); return err }); err != nil {
 		return r, err
 	}
-	err = s.persist(ctx, 0, func() error { return beginAmongOthers(ctx, s.config, s.source, &r) })
-	return r, err
+	if err := s.persist(ctx, 0, func() error { return noteOthers(ctx, s.config, s.source, &r) }); err != nil {
+		return r, err
+	}
+	return r, s.persist(ctx, r.End.At, func() error { return begin(ctx, s.config.Store, s.source.Format(), r) })
 }
 
-// beginAmongOthers first notes what the store has, unless that is damaged, which must not keep a node from having backups.
-func beginAmongOthers(ctx context.Context, config Config, source Source, r *run) error {
+// loadIfLatest gives nil for a run that is damaged or has gone, or that a later run of its node has seen.
+func loadIfLatest(ctx context.Context, from objects.Store, name string) (*run, error) {
+	runs, _, err := loadRuns(ctx, from, nil)
+	if err != nil && !errors.Is(err, ErrDamaged) {
+		return nil, err
+	}
+	i := slices.IndexFunc(runs, func(r *run) bool { return r.name == name && !r.isRemnant })
+	if i < 0 || slices.ContainsFunc(runs, func(r *run) bool { return r.Site == runs[i].Site && r.Node == runs[i].Node && r.Saw[name] > 0 }) {
+		return nil, nil
+	}
+	return runs[i], nil
+}
+
+// noteOthers gives a new run what the store has, unless that is damaged, which must not keep a node from having backups.
+func noteOthers(ctx context.Context, config Config, source Source, r *run) error {
 	c, err := Load(ctx, config.Store, r.Cluster)
 	if r.End.At = source.Tap.now().UnixMilli(); err == nil {
 		c.witness(r)
-		err = noteMisdated(ctx, config, c, *r)
+		err = noteMisdated(ctx, config, source.Format(), c, *r)
 	}
-	if err != nil && !errors.Is(err, errNothing) && !errors.Is(err, ErrDamaged) {
-		return err
+	if errors.Is(err, errNothing) || errors.Is(err, ErrDamaged) {
+		return nil
 	}
-	return begin(ctx, config.Store, *r)
+	return err
 }
 
-func begin(ctx context.Context, to objects.Store, r run) error {
-	if err := put(ctx, to, encodeRecord(indexName(r.name), r.index)); err != nil {
+func begin(ctx context.Context, to objects.Store, format wire.Format, r run) error {
+	if err := put(ctx, to, encodeRecord(indexName(r.name, 0), r.index)); err != nil {
 		return err
 	}
-	return put(ctx, to, encodeRecord(endName(r.name), r.End))
+	return putAll(ctx, to, encodeRecords(format, endName(r.name, 0), oldEndName(r.name), r.End))
 }
 
 // mayHaveExpired reports whether other nodes might soon take a run that has been silent since then for a dead one.
@@ -290,7 +332,8 @@ func (s *Shipper) shipRun(parent context.Context, last stop) error {
 	p.rows.Store(4 * leastRows)
 	ctx, cancel := context.WithCancelCause(parent)
 	defer cancel(nil)
-	go func() { cancel(s.keepExpiring(ctx, r, p)) }()
+	go func() { cancel(s.keepPatrolling(ctx, r.name)) }()
+	go s.keepExpiring(ctx, r, p)
 
 	var final *segment
 	work, running := errgroup.WithContext(ctx)
@@ -301,7 +344,7 @@ func (s *Shipper) shipRun(parent context.Context, last stop) error {
 		return err
 	})
 	if err := work.Wait(); ctx.Err() != nil {
-		s.disown(parent, r)
+		s.setCurrent(s.emptyAt)
 		return context.Cause(ctx)
 	} else if err != nil {
 		if errors.Is(err, errRestoredSince) {
@@ -316,16 +359,6 @@ func (s *Shipper) shipRun(parent context.Context, last stop) error {
 		_ = s.withDisk(func() error { return s.source.Tap.disk.Commit(batch) }) // Without it there are new bases.
 	}
 	return nil
-}
-
-// disown gives a run whose index was deleted an empty one. What it has shipped since would otherwise look like damage, and never expire.
-func (s *Shipper) disown(ctx context.Context, r run) {
-	_ = s.persist(ctx, 0, func() error { // It fails only as the node stops.
-		if _, err := s.config.Store.Get(ctx, indexName(r.name)); !errors.Is(err, objects.ErrMissing) {
-			return err
-		}
-		return begin(ctx, s.config.Store, run{name: r.name, index: newRun(s.source).index})
-	})
 }
 
 // keepCutting returns the last segment. While one is on its way it cuts the next only to make room in the tap, since a store that is
@@ -413,36 +446,20 @@ func (s *segment) send(ctx context.Context, to objects.Store) error {
 	}
 	forPieces := time.Since(began)
 	s.pieces = nil
-	if s.index != nil {
-		if err := put(ctx, to, *s.index); err != nil {
-			return err
-		}
-	}
 	began = time.Now()
-	err := put(ctx, to, s.end)
-	s.forBytes = forPieces - time.Duration(rounds)*time.Since(began)
+	err := putAll(ctx, to, s.records)
+	s.forBytes = forPieces - time.Duration(rounds)*time.Since(began)/time.Duration(len(s.records))
 	return err
 }
 
-func put(ctx context.Context, to objects.Store, o object) error {
-	if err := to.Put(ctx, o.name, o.content); err != nil {
-		return fmt.Errorf("write %s: %w", o.name, err)
-	}
-	return nil
-}
-
-// keepExpiring returns only if the store has lost the run, as when it was emptied, or the context ends.
-func (s *Shipper) keepExpiring(ctx context.Context, r run, p *pipe) error {
+func (s *Shipper) keepExpiring(ctx context.Context, r run, p *pipe) {
 	for {
 		select {
-		case <-time.After(min(s.config.Keep/100, 10*time.Minute)):
+		case <-time.After(max(min(s.config.Keep/100, 10*time.Minute), s.every)):
 		case <-ctx.Done():
-			return ctx.Err()
+			return
 		}
-		floor, err := tend(ctx, s.config, r, s.source.Tap, &s.pace)
-		if errors.Is(err, errRunLost) {
-			return err
-		}
+		floor, err := tend(ctx, s.config, s.source, r, &s.pace)
 		p.floor.Store(floor)
 		if s.expiryFailing.Store(err != nil); err != nil && ctx.Err() == nil {
 			slog.Error("cannot delete expired backups, which may hold erased text: trying again later", "error", err)

@@ -15,6 +15,8 @@ import (
 type Summary struct {
 	Earliest, Latest time.Time
 	Sites            []SiteSummary
+	// Remnants are the folders that hold only what a node wrote after the rest had been deleted.
+	Remnants []string
 }
 
 // SiteSummary is what one site has shipped.
@@ -27,6 +29,9 @@ type SiteSummary struct {
 // Summarize goes by the records alone. It fails if the cluster cannot be restored to any time.
 func (c *Catalog) Summarize() (summary Summary, err error) {
 	among, latest, err := c.reach(math.MaxInt64, EveryPart())
+	for _, r := range c.remnants {
+		summary.Remnants = append(summary.Remnants, r.name)
+	}
 	for _, site := range c.Sites() {
 		s, latest := SiteSummary{Name: site}, int64(math.MaxInt64)
 		for p := range partCount {
@@ -128,7 +133,7 @@ func (r Reader) verifySegment(ctx context.Context, of *run, s *readSegment, clai
 		}
 	}
 	if _, listed := slices.BinarySearch(of.Erasures, s.number); listed != (s.Erased != nil) {
-		return damaged(indexName(of.name), "it is wrong about the erasures of segment %d", s.number)
+		return damaged(indexName(of.name, of.End.Index), "it is wrong about the erasures of segment %d", s.number)
 	} else if !listed {
 		return nil
 	}

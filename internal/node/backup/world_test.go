@@ -161,7 +161,8 @@ func (s *site) ship(rows int) *segment {
 	if s.cutter == nil {
 		r := newRun(s.source)
 		r.Choice = s.choice
-		must(s, beginAmongOthers(s.Context(), s.config, s.source, &r))
+		must(s, noteOthers(s.Context(), s.config, s.source, &r))
+		must(s, begin(s.Context(), s.store, s.source.Format(), r))
 		s.cutter, err = newCutter(s.source, s.config, r)
 		must(s, err)
 	}
@@ -180,7 +181,7 @@ func (w *world) shipAll() {
 }
 
 func (s *site) tend() {
-	floor, err := tend(s.Context(), s.config, s.cutter.run, s.source.Tap, s.pace)
+	floor, err := tend(s.Context(), s.config, s.source, s.cutter.run, s.pace)
 	must(s, err)
 	s.cutter.forget(floor)
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/xml"
 	"errors"
 	"fmt"
 	"io"
@@ -51,7 +52,7 @@ func openBucket(place string, keys Keys) (Store, error) {
 		Secure:       u.Scheme == "https",
 		Region:       cmp.Or(u.Query().Get("region"), s3utils.GetRegionFromURL(*u), "us-east-1"),
 		BucketLookup: minio.BucketLookupPath,
-		Transport:    onlyTo{u.Hostname(), newTransport()},
+		Transport:    onlyTo{u.Hostname(), ownNotFound{newTransport()}},
 		MaxRetries:   3,
 	})
 	if err != nil {
@@ -85,6 +86,25 @@ func (o onlyTo) RoundTrip(r *http.Request) (*http.Response, error) {
 		return nil, fmt.Errorf("the bucket's endpoint is %s, and not %s: name that one", r.URL.Hostname(), o.host)
 	}
 	return o.next.RoundTrip(r)
+}
+
+// ownNotFound lets through only the store's own word that something is missing. The library would take any 404 for that,
+// such as one from a gateway that has no route.
+type ownNotFound struct{ next http.RoundTripper }
+
+func (o ownNotFound) RoundTrip(r *http.Request) (*http.Response, error) {
+	answer, err := o.next.RoundTrip(r)
+	if err != nil || answer.StatusCode != http.StatusNotFound {
+		return answer, err
+	}
+	defer answer.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(answer.Body, 64<<10))
+	var refusal minio.ErrorResponse
+	if err != nil || xml.Unmarshal(body, &refusal) != nil || refusal.Code == "" {
+		return nil, fmt.Errorf("something other than the store has answered 404: %.80q", body)
+	}
+	answer.Body = io.NopCloser(bytes.NewReader(body))
+	return answer, nil
 }
 
 // requestWithin ends a request that has stalled half way.
@@ -136,5 +156,9 @@ func (b *bucket) List(ctx context.Context, folder string) (names []string, err e
 func (b *bucket) Delete(ctx context.Context, name string) error {
 	ctx, cancel := context.WithTimeout(ctx, requestWithin)
 	defer cancel()
-	return b.client.RemoveObject(ctx, b.name, b.key(name), minio.RemoveObjectOptions{})
+	err := b.client.RemoveObject(ctx, b.name, b.key(name), minio.RemoveObjectOptions{})
+	if minio.ToErrorResponse(err).Code == minio.NoSuchKey { // Google's storage answers so.
+		return nil
+	}
+	return err
 }

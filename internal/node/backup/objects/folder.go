@@ -9,6 +9,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -30,7 +31,7 @@ func (f folder) Put(_ context.Context, name string, content []byte) error {
 	if err != nil {
 		return fmt.Errorf("the folder %s: %w", string(f), err)
 	}
-	if spare := spareOf(disk.TotalBytes); disk.AvailBytes < spare+uint64(len(content)) {
+	if spare := spareOf(disk.TotalBytes); disk.AvailBytes < spare+uint64(len(content)) && !strings.HasPrefix(name, HorizonPrefix) {
 		return fmt.Errorf("the folder %s is full: it has %d bytes free, and backups leave %d", string(f), disk.AvailBytes, spare)
 	}
 	next := f.path(name) + ".new-" + rand.Text() // Several nodes may write one object at once.

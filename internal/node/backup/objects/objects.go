@@ -13,6 +13,9 @@ var ErrMissing = errors.New("it is missing")
 // Largest is beyond any object that a node writes. A store refuses to read more.
 const Largest = 1 << 30
 
+// HorizonPrefix begins the names of a few small objects, which a folder takes even into its spare room: nothing is deleted until one says so.
+const HorizonPrefix = "horizon-"
+
 var errTooLarge = errors.New("it is larger than anything that a node writes")
 
 // Store is safe for concurrent use. Names are paths with slashes.
