@@ -51,6 +51,8 @@ const (
 	ShelvedDetails
 	// ListIndex is the index of names, titles and times, which an earlier build would neither keep up nor search.
 	ListIndex
+	// BackupsWrittenOnce ends the overwriting of the records in a store of backups, which an earlier build reads under fixed names.
+	BackupsWrittenOnce
 )
 
 // features is the one table of what each format turns on. A released format gets no more rows.
@@ -73,6 +75,8 @@ var features = map[Feature]struct {
 	PlacesByLoad:    {"placing shards by their load", 13},
 	ShelvedDetails:  {"keeping the details of conflicts on the disk", 13},
 	ListIndex:       {"a list in another order than by name", 13},
+
+	BackupsWrittenOnce: {"a store of backups in which nothing is overwritten", 14},
 }
 
 // Format is the one that turns the feature on.
