@@ -62,9 +62,35 @@ func (s *shipped) open(ctx context.Context, place string) (from backup.Reader, c
 
 const toTheMillisecond = "2006-01-02T15:04:05.000Z07:00"
 
-func addTimeFlag(command *cobra.Command, at *time.Time) {
+// moment is what a restore goes back to.
+type moment struct {
+	at     time.Time
+	undone backup.Undone
+}
+
+func (m *moment) plan(catalog *backup.Catalog, site string, parts backup.Parts) (*backup.Plan, error) {
+	plan, err := catalog.Plan(site, m.at, parts)
+	if err == nil {
+		plan.Undone = m.undone
+	}
+	return plan, err
+}
+
+func printFork(plan *backup.Plan) {
+	if !plan.Fork.IsZero() {
+		fmt.Printf("Warning: this is the cluster as it was before the override or restore of %s. Too little had been shipped since to restore that.\n", plan.Fork.Format(toTheMillisecond))
+	}
+}
+
+func (m *moment) addFlags(command *cobra.Command) {
+	command.Flags().Func("undone-erasures", "`keep` or erase the documents whose erasure a later override or restore undid: leave it out to have them listed", func(given string) error {
+		if m.undone = backup.Undone(given); m.undone != backup.Keep && m.undone != backup.Erase {
+			return errors.New("give keep or erase")
+		}
+		return nil
+	})
 	command.Flags().Func("at", "go back to this `time`, such as 2027-01-10T09:30:00Z (default: the latest)", func(given string) (err error) {
-		if *at, err = time.Parse(time.RFC3339, given); err != nil || at.Unix() <= 0 {
+		if m.at, err = time.Parse(time.RFC3339, given); err != nil || m.at.Unix() <= 0 {
 			return errors.New("give a time with its zone, such as 2027-01-10T09:30:00Z")
 		}
 		return nil
@@ -117,7 +143,7 @@ func verifyBackupsCommand() *cobra.Command {
 func restoreBackupsCommand() *cobra.Command {
 	var store shipped
 	var site string
-	var at time.Time
+	var then moment
 	command := &cobra.Command{
 		Use: "restore STORE DATA_DIR", Short: "Make a site's disk as it last was, or as it was at some time", Args: cobra.ExactArgs(2),
 		Long: `Make a site's disk in DATA_DIR, which must not hold a store, for any node of that site to start on.
@@ -133,7 +159,7 @@ cluster lets in only administrators, until one has made those again and has run 
 			if err != nil {
 				return err
 			}
-			plan, err := catalog.Plan(site, at, backup.EveryPart())
+			plan, err := then.plan(catalog, site, backup.EveryPart())
 			if err == nil {
 				err = node.RestoreShipped(command.Context(), args[1], from, plan)
 			}
@@ -143,14 +169,15 @@ cluster lets in only administrators, until one has made those again and has run 
 			if twins := catalog.Twins(site); twins != "" && plan.Lacks > 0 {
 				fmt.Printf("This site will fetch its shards from the others, since two copies of it have shipped side by side:%s\n", twins)
 			} else if plan.Lacks > 0 {
-				fmt.Printf("This site had shipped no copy of %d shards. It will fetch them from the others.\n", plan.Lacks)
+				fmt.Printf("This site had shipped no copy of %d shards that fits the others. It will fetch them from the others.\n", plan.Lacks)
 			}
+			printFork(plan)
 			fmt.Printf("Restored. Once every site is, the cluster has all that was acknowledged before %s.\n", plan.Reach.Format(toTheMillisecond))
 			return nil
 		},
 	}
 	store.addFlags(command)
-	addTimeFlag(command, &at)
+	then.addFlags(command)
 	command.Flags().StringVar(&site, "site", "", "the site whose disk this is")
 	return command
 }

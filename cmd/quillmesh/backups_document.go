@@ -26,7 +26,7 @@ import (
 
 func documentFromBackupsCommand() *cobra.Command {
 	var store shipped
-	var at time.Time
+	var then moment
 	command := &cobra.Command{
 		Use: "document STORE DOC FOLDER", Short: "Take one document out, with its history, as it was at some time", Args: cobra.ExactArgs(3),
 		Long: `Make FOLDER, with one document as it last was, or as it was at some time:
@@ -52,7 +52,7 @@ No wall applies, and no audit log hears of it. What has been erased since is not
 				return err
 			}
 			defer os.RemoveAll(work)
-			c, err := runShard(ctx, work, from, catalog, mesh.ShardOf(doc), at)
+			c, err := runShard(ctx, work, from, catalog, doc, then)
 			if err != nil {
 				return err
 			}
@@ -65,32 +65,32 @@ No wall applies, and no audit log hears of it. What has been erased since is not
 		},
 	}
 	store.addFlags(command)
-	addTimeFlag(command, &at)
+	then.addFlags(command)
 	return command
 }
 
 // runShard starts a cluster of its own on one shard's three copies, since only their replicas can tell which entries count.
 // It is on loopback, with keys that nobody else has.
-func runShard(ctx context.Context, dir string, from backup.Reader, catalog *backup.Catalog, shard mesh.Shard, at time.Time) (*lab.Cluster, error) {
+func runShard(ctx context.Context, dir string, from backup.Reader, catalog *backup.Catalog, doc string, then moment) (*lab.Cluster, error) {
 	program, err := os.Executable()
 	if err != nil {
 		return nil, err
 	}
-	sites, pool := catalog.Sites(), catalog.Pool()
+	sites, pool := catalog.AllSites(), catalog.Pool()
 	if len(sites) != mesh.Sites {
 		return nil, fmt.Errorf("this needs the names of all three sites, and the store knows only of %q", sites)
 	}
 	var parts backup.Parts
-	parts[shard] = true
-	var reach time.Time
+	parts[mesh.ShardOf(doc)] = true
+	var last *backup.Plan
 	restore := func(n *lab.Node) error {
 		n.PoolLimit = pool.Limit                                                     // It may be 0.
 		site := sites[slices.Index(slices.Sorted(slices.Values(lab.Sites)), n.Site)] // A replica knows the sites by their order.
-		plan, err := catalog.Plan(site, at, parts)
+		plan, err := then.plan(catalog, site, parts)
 		if err != nil || plan.Lacks > 0 {
 			return err
 		}
-		reach = plan.Reach
+		last, plan.Document = plan, doc
 		return node.RestoreShipped(ctx, n.Data, from, plan)
 	}
 	c, err := lab.New(lab.Config{Binary: program, Dir: dir, Secure: true, Delays: &lab.Delays{}, PoolPeriod: pool.Period, Flags: []string{"--history", "0"}})
@@ -109,7 +109,8 @@ func runShard(ctx context.Context, dir string, from backup.Reader, catalog *back
 		c.Close()
 		return nil, err
 	}
-	fmt.Printf("This has all that was acknowledged before %s.\n", reach.Format(toTheMillisecond))
+	printFork(last)
+	fmt.Printf("This has all that was acknowledged before %s.\n", last.Reach.Format(toTheMillisecond))
 	return c, nil
 }
 

@@ -44,7 +44,7 @@ A copy of the audit log that was kept apart lists them. Then confirm it with "qu
 		}
 		printAccessGivenUp(os.Stdout, status)
 		if !sure {
-			return errors.New("this confirms that the revocations, walls, legal holds and erasures since the backup have been made again: " +
+			return errors.New("this confirms that the revocations, walls, changes of matters, legal holds and erasures since the backup have been made again: " +
 				"read quillmesh reopen --help, then add --yes")
 		}
 		if err := c.Reopen(ctx, restores); err != nil {
@@ -59,5 +59,9 @@ func printAccessGivenUp(out io.Writer, s node.Status) {
 	if g := s.AccessGivenUp; g.Shares+g.Lifts > 0 {
 		fmt.Fprintf(out, "Warning: the sites' copies were from different restores, so at least %d of the shares "+
 			"and %d of the liftings of walls were given up. The nodes' logs name them, as \"given up after a restore\". Make again those that should stand.\n", g.Shares, g.Lifts)
+	}
+	if count := s.AccessGivenUp.Settings; count > 0 {
+		fmt.Fprintf(out, "Warning: %d changes of matters or filings were in only some of the sites' copies. They shut people out, and let nobody in, "+
+			"until each is made again. The matters show as being in conflict.\n", count)
 	}
 }

@@ -179,6 +179,9 @@ func (r *restorer) restoreText(ctx context.Context, passages []client.Passage) e
 	if err != nil {
 		return err
 	}
+	if err := r.matters.checkFiling(ctx, r.doc); err != nil {
+		return err
+	}
 	if _, err := r.client.Create(ctx, r.doc); err != nil {
 		return err
 	}

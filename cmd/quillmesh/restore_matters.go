@@ -8,7 +8,6 @@ import (
 	"io"
 	"io/fs"
 	"reflect"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -108,13 +107,24 @@ func (r *matterRestorer) setAll(ctx context.Context, wanted func(client.Matter) 
 	return work.Wait()
 }
 
-// file follows a document's creation. Of matters that raced, it takes a restricted one.
-func (r *matterRestorer) file(ctx context.Context, doc string) error {
-	matters := r.filings[doc]
-	if len(matters) == 0 {
+// checkFiling comes before a document's creation. A request can file a document in only one matter, and either alone may let in more people than both did.
+func (r *matterRestorer) checkFiling(ctx context.Context, doc string) error {
+	if len(r.filings[doc]) < 2 {
 		return nil
 	}
-	matter := matters[max(slices.IndexFunc(matters, func(id string) bool { return r.matters[id].Restricted }), 0)]
+	_, etag, err := r.client.Filing(ctx, doc)
+	if refusal, _ := errors.AsType[*client.Error](err); refusal != nil && refusal.Status == 404 || err == nil && etag == client.NeverSet {
+		return fmt.Errorf(`refilings had raced, so it was in the matters %q: create it empty, choose with "quillmesh refile %s MATTER", and restore again`, r.filings[doc], doc)
+	}
+	return err
+}
+
+// file follows a document's creation.
+func (r *matterRestorer) file(ctx context.Context, doc string) error {
+	if len(r.filings[doc]) != 1 {
+		return nil
+	}
+	matter := r.filings[doc][0]
 	switch now, etag, err := r.client.Filing(ctx, doc); {
 	case err != nil, now.Matter == matter:
 		return err

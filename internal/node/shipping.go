@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"math"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/kv"
@@ -25,10 +26,11 @@ func (n *Node) startShipping() {
 	}
 	n.shipper = backup.Start(*n.config.Backup, backup.Source{
 		Tap: n.disk.tap, Site: n.Site(), Node: n.Name(), Format: n.Format, Hosted: n.hostedParts, Full: n.fullParts(),
+		Sites:       []string{n.SiteName(0), n.SiteName(1), n.SiteName(2)},
 		Pool:        backup.Pool{Limit: n.config.Cluster.PoolLimit, Period: n.config.Cluster.PoolPeriod},
 		Cluster:     func() uint64 { return n.directory.Layout().Table.ClusterID },
 		LastRestore: func() (string, bool) { known := n.policy.Complete(); return n.policy.LastRestore(), known },
-		CannotRead:  func() { signal(n.patrolNow) }, Alone: n.alone,
+		CannotRead:  func() { signal(n.patrolNow) }, Alone: n.alone, Standing: n.standing(),
 	})
 }
 
@@ -44,6 +46,24 @@ func (n *Node) alone() time.Duration {
 		return 0
 	}
 	return n.clock.Now().Sub(last)
+}
+
+// standing gives a function that waits for no replica. A replica that has ended holds what it last did.
+func (n *Node) standing() func(mesh.Shard) backup.Standing {
+	var held [mesh.Shards]mesh.Vector
+	var freshAt [mesh.Shards]mesh.Instant
+	return func(shard mesh.Shard) backup.Standing {
+		if h := n.replicas.Current(shard); h != nil {
+			freshAt[shard] = max(freshAt[shard], h.FreshAt())
+		}
+		if status := n.directory.OwnStatus(shard); !status.State.View.IsZero() {
+			held[shard] = status.Held
+		}
+		if freshAt[shard] == 0 {
+			return backup.Standing{Staleness: math.MaxInt64, Held: held[shard]}
+		}
+		return backup.Standing{Staleness: n.clock.Now().Sub(freshAt[shard]), Held: held[shard]}
+	}
 }
 
 func (n *Node) hostedParts() (parts backup.Parts) {

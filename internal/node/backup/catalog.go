@@ -22,10 +22,11 @@ type Catalog struct {
 	all         [partCount][]located
 	kept        [partCount][]located
 
-	until    map[string]int64 // the branches of the lineage that is followed, and how far each belongs to it
-	choice   choice
-	twins    map[branchSite]twins
-	diverged error // nothing can be restored until a person has chosen
+	until     map[string]int64 // the branches of the lineage that is followed, and how far each belongs to it
+	choice    choice
+	timelines [partCount][]timeline // of that lineage, in order
+	twins     map[branchSite]twins
+	diverged  error // nothing can be restored until a person has chosen
 }
 
 // located is a stretch whose end is filled in.
@@ -57,7 +58,9 @@ func load(ctx context.Context, from objects.Store, cluster uint64, settled map[s
 	}
 	for _, r := range c.runs {
 		for _, s := range r.Stretches {
-			s.To = r.last(s)
+			if s.To.Segment == 0 {
+				s.To, s.tail = r.End.position, r.End.tailOf(s.Part)
+			}
 			s.To.At = r.forExpiry(s.To.At)
 			c.all[s.Part] = append(c.all[s.Part], located{s, r})
 		}
@@ -97,7 +100,7 @@ func (c *Catalog) moveHorizon(to int64) {
 		reached := map[string]int64{} // by each site, from the horizon
 		for _, s := range all {
 			if s.From.At <= to {
-				reached[s.run.Site] = max(reached[s.run.Site], s.To.At)
+				reached[s.run.Site] = max(reached[s.run.Site], s.reach())
 			}
 		}
 		byTwo := secondLatest(reached)
@@ -133,21 +136,6 @@ func (c *Catalog) floor(r *run) uint64 {
 	return floor
 }
 
-// choose finds the stretch that takes a site's part nearest to a time, and of two such the one with less to replay.
-func (c *Catalog) choose(among branches, site string, p Part, at int64) (best located, found bool) {
-	for _, s := range c.kept[p] {
-		until := c.believedUntil(s.run, p)
-		if !among.has(s.run) || s.run.Site != site || s.From.At > min(at, until) {
-			continue
-		}
-		s.To.At = min(s.run.believed(s.To.At), until)
-		if reach, bests := min(s.To.At, at), min(best.To.At, at); !found || reach > bests || reach == bests && s.Base.At > best.Base.At {
-			best, found = s, true
-		}
-	}
-	return best, found
-}
-
 // run returns nil if there is none of that name.
 func (c *Catalog) run(name string) *run {
 	if i := slices.IndexFunc(c.runs, func(r *run) bool { return r.name == name }); i >= 0 {
@@ -163,6 +151,16 @@ func (c *Catalog) Sites() (sites []string) {
 	}
 	slices.Sort(sites)
 	return slices.Compact(sites)
+}
+
+// AllSites also has those that only the other sites' runs name.
+func (c *Catalog) AllSites() []string {
+	for _, r := range c.runs {
+		if r.Sites != nil {
+			return r.Sites
+		}
+	}
+	return c.Sites()
 }
 
 // Pool is the same in all of a cluster's runs.

@@ -19,14 +19,15 @@ import (
 // cutter makes one run's segments, and decides which parts need a base. It sends nothing.
 type cutter struct {
 	run
-	source  Source
-	keep    time.Duration
-	packer  *packer
-	parts   [partCount]track
-	renewed uint64        // a base from before this segment is to be replaced
-	next    Part          // has the first turn at shipping rows
-	changed bool          // the index, in this segment
-	cutAt   time.Duration // the last, in running time
+	source   Source
+	keep     time.Duration
+	packer   *packer
+	parts    [partCount]track
+	workedAt [partCount]int64
+	renewed  uint64        // a base from before this segment is to be replaced
+	next     Part          // has the first turn at shipping rows
+	changed  bool          // the index, in this segment
+	cutAt    time.Duration // the last, in running time
 }
 
 // track is a part whose commits are shipped, for the sake of a base that is whole or one that is being built.
@@ -61,11 +62,13 @@ func newCutter(source Source, config Config, r run) (*cutter, error) {
 	for _, s := range r.Stretches {
 		if s.To.Segment == 0 {
 			c.parts[s.Part] = track{whole: s.Base, fullAt: r.End.At}
+			c.workedAt[s.Part] = cmp.Or(r.End.tailOf(s.Part).Worked, r.End.At)
 		}
 	}
 	if r.End.Segment > 0 && slices.ContainsFunc(r.Stretches, c.isDropped) || r.Building != 0 {
 		c.Tainted = r.End.Segment
 	}
+	c.Sites = source.Sites
 	source.Tap.dateFrom(r.End.At)
 	return c, err
 }
@@ -107,13 +110,18 @@ func (c *cutter) cut(rows int) (*segment, error) {
 	if alone := c.source.Alone(); alone > running-c.cutAt {
 		heard = position{c.End.worked().Segment, now.At - alone.Milliseconds()}
 	}
-	c.cutAt, c.End.Heard = running, heard
+	c.cutAt = running
 	h := header{Site: c.Site, At: now.At, Format: c.source.Format(), Previous: c.End.Hash}
 
 	erased := c.inspect(&got, now)
+	var tails [partCount]tail
 	for p := range partCount {
 		t := &c.parts[p]
-		if isFull[p] = isFull[p] && before[p]; isFull[p] {
+		tails[p], isFull[p] = c.tailNow(p, now, heard), isFull[p] && before[p]
+		if p != Own && !c.followTimeline(p, view, now, isFull[p] && tails[p].Worked == 0, erased) {
+			isFull[p] = false
+		}
+		if isFull[p] {
 			t.fullAt = now.At
 		}
 		if got.holes[p] || now.At-t.fullAt > c.keep.Milliseconds()/8 {
@@ -125,11 +133,15 @@ func (c *cutter) cut(rows int) (*segment, error) {
 	if err := c.addRows(s, &h, view, now, isFull, rows, erased); err != nil {
 		return nil, err
 	}
+	open := map[Part]tail{}
 	for p := range partCount {
-		h.Whole[p] = isFull[p] && c.parts[p].whole.Segment != 0
-		c.mark(p, h.Whole[p], now)
+		if h.Whole[p] = isFull[p] && c.parts[p].whole.Segment != 0; h.Whole[p] {
+			open[p] = tails[p]
+		}
+		c.mark(p, h.Whole[p], now, tails[p])
 		s.current[p], s.moreRows = h.Whole[p] || !hosted[p], s.moreRows || isFull[p] && c.needsRows(p)
 	}
+	c.End.Heard, c.End.Tails = heard, open
 	if err := c.addErased(s, &h, now, erased); err != nil {
 		return nil, err
 	}
@@ -156,19 +168,19 @@ func (c *cutter) inspect(got *taken, now position) (erased map[string]bool) {
 // drop stops following a part. It can be restored up to the segment before this one, and then not until it has a new base.
 func (c *cutter) drop(p Part, now position) {
 	if c.parts[p].followed() {
-		c.mark(p, false, now)
+		c.mark(p, false, now, tail{})
 		c.parts[p], c.Tainted, c.changed = track{fullAt: c.parts[p].fullAt}, now.Segment, true
 	}
 }
 
-// mark opens or closes a part's stretch.
-func (c *cutter) mark(p Part, restorable bool, now position) {
+// mark opens or closes a part's stretch. The tail is for one that ends with this segment.
+func (c *cutter) mark(p Part, restorable bool, now position, t tail) {
 	open := slices.IndexFunc(c.Stretches, func(s stretch) bool { return s.Part == p && s.To.Segment == 0 })
 	switch whole := c.parts[p].whole; {
 	case open >= 0 && !restorable:
-		c.Stretches[open].To = c.End.position
+		c.Stretches[open].To, c.Stretches[open].tail = c.End.position, c.End.tailOf(p)
 	case open >= 0 && c.Stretches[open].Base != whole:
-		c.Stretches[open].To = now
+		c.Stretches[open].To, c.Stretches[open].tail = now, t
 		fallthrough
 	case open < 0 && restorable:
 		c.Stretches = append(c.Stretches, stretch{Part: p, Base: whole, From: now})
@@ -325,5 +337,6 @@ func (c *cutter) finish(s *segment, h header, now position, commits []commit) er
 // forget takes out of the index what lies before the run's first segment that is still needed.
 func (c *cutter) forget(floor uint64) {
 	c.Stretches = slices.DeleteFunc(c.Stretches, func(s stretch) bool { return s.To.Segment != 0 && s.Base.Segment < floor })
+	c.Eras = filter(c.Eras, func(e era) bool { return e.Segment >= floor || c.eraOf(e.Part, floor).Segment == e.Segment })
 	c.Erasures = slices.DeleteFunc(c.Erasures, func(n uint64) bool { return n < floor })
 }

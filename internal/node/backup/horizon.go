@@ -69,7 +69,7 @@ func (c *Catalog) nextHorizon(reach int64, running, keep time.Duration, pace *pa
 func (c *Catalog) writeHorizon(ctx context.Context, to objects.Store, format wire.Format, next horizon) error {
 	oldName := oldHorizonName(c.runs[0].Cluster)
 	records := []object{encodeRecord(fmt.Sprintf("%s-%013d-%d", oldName, next.At, next.Keep), next)}
-	if maySeeRelease04(format) {
+	if !format.Has(wire.BackupsWrittenOnce) {
 		records = append(records, encodeRecord(oldName, next.At))
 	}
 	if err := putAll(ctx, to, records); err != nil {

@@ -19,6 +19,7 @@ type stretch struct {
 	Base base     `json:"base"`
 	From position `json:"from"`
 	To   position `json:"to,omitzero"` // zero while it goes on
+	tail          // once it has ended
 }
 
 type base struct {
@@ -34,6 +35,7 @@ type base struct {
 type index struct {
 	Cluster   uint64    `json:"cluster"`
 	Site      string    `json:"site"`
+	Sites     []string  `json:"sites,omitempty"` // all three, in order
 	Node      string    `json:"node"`
 	Pool      Pool      `json:"pool"`
 	Restore   string    `json:"restore"` // the last before this run
@@ -48,6 +50,7 @@ type index struct {
 	Choice choice            `json:"choice,omitzero"` // that its disk was restored with
 	// Left is the run that this one's process gave up on hearing of the restore. So that one was no rival.
 	Left  string `json:"left,omitempty"`
+	Eras  []era  `json:"eras,omitempty"`
 	Leaps []leap `json:"leaps,omitempty"`
 }
 
@@ -60,23 +63,16 @@ type Pool struct {
 // end is written after each segment. Without it, a run that had lost its last pieces would look like one that had crashed sooner.
 type end struct {
 	position
-	Hash   []byte `json:"hash"`
-	Weight int64  `json:"weight"`         // what the commits so far would cost a restore, as bytes
-	Index  uint64 `json:"index,omitzero"` // the segment that wrote the current one
+	Hash   []byte        `json:"hash"`
+	Weight int64         `json:"weight"`          // what the commits so far would cost a restore, as bytes
+	Index  uint64        `json:"index,omitzero"`  // the segment that wrote the current one
+	Tails  map[Part]tail `json:"tails,omitempty"` // of the stretches that go on
 	// Heard is where the node last heard another site, if that was before this segment. Alone, a site can commit nothing.
 	Heard position `json:"heard,omitzero"`
 }
 
 // worked is as far as the run's cluster may have committed anything with it.
 func (e end) worked() position { return cmp.Or(e.Heard, e.position) }
-
-// last is where a stretch of the run ends, so far.
-func (r *run) last(s stretch) position {
-	if s.To.Segment == 0 {
-		return r.End.position
-	}
-	return s.To
-}
 
 // restsOn is the first segment of the oldest base that the run goes on from.
 func (r *run) restsOn() uint64 {

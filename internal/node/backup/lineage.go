@@ -160,6 +160,7 @@ func (c *Catalog) Follow(names ...string) error {
 	if open := filter(kept, rivals); len(open) > 0 {
 		c.diverged = fmt.Errorf("%w. Add --lineage with its name, the same at every site:%s", ErrDiverged, describe(open))
 	}
+	c.rankTimelines()
 	return c.diverged
 }
 

@@ -124,6 +124,11 @@ func TestARestoreTakesNothingOfADrillAndAsksOnlyAfterOne(t *testing.T) {
 				for _, s := range real {
 					s.choice = made
 				}
+				for doc := range erased {
+					if isErased(disk, doc) { // The restored disks have their tombstones.
+						real.erases(doc)
+					}
+				}
 			}
 		})
 	}
@@ -150,6 +155,7 @@ func TestALaterLineageHasTheEarlierOnlyUpToItsRestore(t *testing.T) {
 	old.says("past")
 	past := timeOf(w.now.Load())
 	real := w.newCopy(w.restoreID(), 3)
+	real.erases("before") // Its disks were restored with that tombstone.
 	w.pass(time.Second)
 	old.erases("after")
 	old.says("unstopped")

@@ -6,8 +6,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"iter"
-	"maps"
-	"slices"
 	"sync"
 
 	"quillmesh.dev/quillmesh/internal/wire"
@@ -102,42 +100,4 @@ func (s *readSegment) bearsOut(claim located) error {
 		return damaged(indexName(claim.run.name, claim.run.End.Index), "what it says of %v is not so in segment %d", claim.Part, s.number)
 	}
 	return nil
-}
-
-// erased gives the names of all the documents that the lineage has erased, at any time and any site.
-func (r Reader) erased(ctx context.Context, c *Catalog) (map[string]bool, error) {
-	all := map[string]bool{} // false if only a site with twins names it
-	for _, run := range c.runs {
-		floor, until := c.floor(run), c.until[run.Restore]
-		for _, n := range run.Erasures {
-			if until == 0 || floor == 0 || n < floor { // Every later base names those that have expired again.
-				continue
-			}
-			if until < run.End.At {
-				s := &readSegment{number: n}
-				if err := r.fetch(ctx, run, s, func(Part, uint64) bool { return false }); err != nil {
-					return nil, err
-				} else if s.At > until {
-					break
-				}
-			}
-			content, _, err := r.piece(ctx, erasedName(run.name, n), nil)
-			if err != nil {
-				return nil, fmt.Errorf("%w. It names erased documents. To go on without that run, move the folder %s out of the store", err, run.name)
-			}
-			var names []string
-			if err := json.Unmarshal(content, &names); err != nil {
-				return nil, damaged(erasedName(run.name, n), "%w", err)
-			}
-			for _, name := range names {
-				all[name] = all[name] || !c.hasTwin(run)
-			}
-		}
-	}
-	for _, name := range slices.Sorted(maps.Keys(all)) {
-		if !all[name] {
-			return nil, errTwins(c.twins, fmt.Sprintf(" No other site has erased %q.", name))
-		}
-	}
-	return all, nil
 }

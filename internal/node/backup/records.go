@@ -33,11 +33,9 @@ func oldHorizonName(cluster uint64) string {
 	return fmt.Sprintf("%s%016x", objects.HorizonPrefix, cluster)
 }
 
-func maySeeRelease04(format wire.Format) bool { return format <= 13 }
-
 // encodeRecords gives a record under its own name, and then under the old name if a node of release 0.4 may look for that.
 func encodeRecords(format wire.Format, name, oldName string, value any) []object {
-	if !maySeeRelease04(format) {
+	if format.Has(wire.BackupsWrittenOnce) {
 		return []object{encodeRecord(name, value)}
 	}
 	return []object{encodeRecord(name, value), encodeRecord(oldName, value)}

@@ -3,14 +3,11 @@ package backup
 import (
 	"context"
 	"fmt"
-	"maps"
 	"math"
 	"slices"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/kv"
-	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
@@ -26,10 +23,16 @@ type Plan struct {
 	Reach time.Time
 	// Lacks counts the shards of which the site had shipped no copy. It will fetch them from the others.
 	Lacks int
+	// Fork is when an override or a restore began a later history, of which too little was shipped to restore it. It is zero if there is none.
+	Fork time.Time
+
+	// Undone and Document are for the caller to set. With a document, nobody is asked about others.
+	Undone   Undone
+	Document string
 
 	catalog *Catalog
-	at      int64
-	chosen  []located
+	selection
+	chosen []located
 }
 
 func millis(at time.Time) int64 {
@@ -41,17 +44,24 @@ func millis(at time.Time) int64 {
 
 // Plan takes the zero time for the latest. It fails unless two sites have each of the parts by then.
 func (c *Catalog) Plan(site string, at time.Time, parts Parts) (*Plan, error) {
-	plan := &Plan{catalog: c, at: millis(at)}
-	among, reach, err := c.reach(plan.at, parts)
+	selected, err := c.selectCopies(millis(at), parts)
 	if err != nil {
 		return nil, err
 	}
-	plan.Reach = timeOf(reach)
+	plan := &Plan{Reach: timeOf(selected.reach), catalog: c, selection: selected}
+	if selected.at < millis(at) {
+		plan.Fork = timeOf(selected.at + 1)
+	}
+	for _, b := range c.branches() {
+		if b.id > selected.among.to && c.until[b.id] != 0 && b.born <= millis(at) {
+			plan.Fork = timeOf(b.born)
+		}
+	}
 	for p := range partCount {
 		if !parts[p] {
 			continue
 		}
-		if s, found := c.choose(among, site, p, plan.at); found {
+		if s, found := selected.copies[p].of(site); found {
 			plan.chosen = append(plan.chosen, s)
 		} else if plan.Lacks++; p == Own && c.Twins(site) != "" {
 			return nil, errTwins(c.twins, " This site can also start on empty disks, once the other two are restored.")
@@ -64,7 +74,7 @@ func (c *Catalog) Plan(site string, at time.Time, parts Parts) (*Plan, error) {
 
 // Restore writes the site's parts as they were, without the documents that have been erased since.
 func (r Reader) Restore(ctx context.Context, plan *Plan, to Disk) error {
-	erased, err := r.erased(ctx, plan.catalog)
+	erased, err := r.erasures(ctx, plan.catalog)
 	if err != nil {
 		return err
 	}
@@ -75,16 +85,8 @@ func (r Reader) Restore(ctx context.Context, plan *Plan, to Disk) error {
 			}
 		}
 	}
-	var byShard [mesh.Shards][]string
-	for _, name := range slices.Sorted(maps.Keys(erased)) {
-		byShard[mesh.ShardOf(name)] = append(byShard[mesh.ShardOf(name)], name)
-	}
-	for shard, names := range byShard {
-		if len(names) > 0 {
-			if err := replica.EraseStopped(to, mesh.Shard(shard), names); err != nil {
-				return fmt.Errorf("erase from shard %d: %w", shard, err)
-			}
-		}
+	if err := plan.erase(erased, to); err != nil {
+		return err
 	}
 	return keepChoice(to, plan.catalog.choice)
 }

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"quillmesh.dev/quillmesh/internal/kv"
+	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/backup/objects"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
@@ -31,6 +32,7 @@ type Config struct {
 type Source struct {
 	Tap        *Tap
 	Site, Node string
+	Sites      []string // all three, in order
 	Pool       Pool
 	Cluster    func() uint64 // its ID, which is 0 until it is founded
 	// LastRestore is the ID of the last restore of the whole cluster, or "". It is not known until the node has heard from the others.
@@ -39,7 +41,8 @@ type Source struct {
 	Format      func() wire.Format
 	Hosted      func() Parts // what the node should ship
 	Full        func() Parts // of those, what it has a full copy of
-	CannotRead  func()       // says that the disk may be damaged
+	Standing    func(mesh.Shard) Standing
+	CannotRead  func() // says that the disk may be damaged
 }
 
 const (

@@ -83,6 +83,6 @@ func (c *Catalog) needsTwins(at int64, parts Parts, without int64) bool {
 	}
 	trusting := *c
 	trusting.twins = nil
-	_, with, err := trusting.reach(at, parts)
-	return err == nil && with > without+clockSlack // Sites that are lost together end some seconds apart.
+	with, err := trusting.selectCopies(at, parts)
+	return err == nil && with.reach > without+clockSlack // Sites that are lost together end some seconds apart.
 }

@@ -28,16 +28,16 @@ type SiteSummary struct {
 
 // Summarize goes by the records alone. It fails if the cluster cannot be restored to any time.
 func (c *Catalog) Summarize() (summary Summary, err error) {
-	among, latest, err := c.reach(math.MaxInt64, EveryPart())
+	latest, err := c.selectCopies(math.MaxInt64, EveryPart())
 	for _, r := range c.remnants {
 		summary.Remnants = append(summary.Remnants, r.name)
 	}
 	for _, site := range c.Sites() {
-		s, latest := SiteSummary{Name: site}, int64(math.MaxInt64)
+		s, behind := SiteSummary{Name: site}, int64(math.MaxInt64)
 		for p := range partCount {
-			if chosen, found := c.choose(among, site, p, math.MaxInt64); found {
-				latest = min(latest, chosen.To.At)
-				s.Latest = timeOf(latest)
+			if chosen, found := c.copiesOf(latest.among, p, math.MaxInt64).of(site); found {
+				behind = min(behind, chosen.To.At)
+				s.Latest = timeOf(behind)
 			} else {
 				s.Lacks++
 			}
@@ -55,12 +55,12 @@ func (c *Catalog) Summarize() (summary Summary, err error) {
 	}
 	slices.Sort(times)
 	first, _ := slices.BinarySearchFunc(times, 0, func(at int64, _ int) int {
-		if _, _, err := c.reach(at, EveryPart()); err != nil {
+		if _, err := c.selectCopies(at, EveryPart()); err != nil {
 			return -1
 		}
 		return 1
 	})
-	summary.Earliest, summary.Latest = timeOf(times[first]), timeOf(latest)
+	summary.Earliest, summary.Latest = timeOf(times[first]), timeOf(latest.reach)
 	return summary, nil
 }
 
@@ -71,7 +71,7 @@ func (r Reader) Verify(ctx context.Context, c *Catalog) (pieces int, err error) 
 		pieces, err = pieces+count, errors.Join(err, fault)
 	}
 	if len(c.twins) > 0 && c.diverged == nil {
-		if _, doubt := r.erased(ctx, c); errors.Is(doubt, ErrDiverged) { // Other faults have been reported, or were pieces that expired.
+		if _, doubt := r.erasures(ctx, c); errors.Is(doubt, ErrDiverged) { // Other faults have been reported, or were pieces that expired.
 			err = errors.Join(err, doubt)
 		}
 	}

@@ -54,9 +54,10 @@ func (c *Catalog) reachOf(restore string) (int64, error) {
 	_ = c.Follow((&branch{id: restore}).name()) // It may have shipped nothing yet.
 	if len(c.twins) > 0 {
 		c.twins, c.diverged = nil, nil
+		c.rankTimelines()
 	}
-	_, reach, err := c.reach(math.MaxInt64, EveryPart())
-	return reach, err
+	latest, err := c.selectCopies(math.MaxInt64, EveryPart())
+	return latest.reach, err
 }
 
 // keepLooking looks less often in a large cluster, since every node reads every other's records.

@@ -14,6 +14,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/kv/kvtest"
+	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/backup/objects"
 	"quillmesh.dev/quillmesh/internal/node/store"
 	"quillmesh.dev/quillmesh/internal/wire"
@@ -103,6 +104,7 @@ type site struct {
 	cutOffAt  int64        // when it last heard another site, or 0 if it still does
 	pace      *pace
 	choice    choice
+	standing  Standing
 }
 
 const testCluster = 7
@@ -145,6 +147,7 @@ func (s *site) open() {
 		Tap: tap, Site: s.name, Node: s.name, Hosted: EveryPart, Full: func() Parts { return s.full },
 		LastRestore: func() (string, bool) { return s.restored, true },
 		Cluster:     func() uint64 { return testCluster }, Format: func() wire.Format { return wire.NewestFormat }, Alone: s.alone,
+		Standing: func(mesh.Shard) Standing { return s.standing },
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/identity/access"
+	"quillmesh.dev/quillmesh/internal/identity/latest"
 )
 
 // This file ends a dispute between two lineages (lineage.go), in one of two ways. Both need the other side's whole list.
@@ -68,6 +69,7 @@ func (l *List) takeFrom(a answer, records []record) (isHeld bool) {
 }
 
 // adopt puts another list's shares, lifts, settings, cutoffs and restores in the place of this one's. What shuts out stays.
+// So do matters and filings that can only restrict, if the whole cluster is being restored: this disk's text may be the newest, and then it wins.
 func (l *List) adopt(theirs []record) {
 	next, added := newList(Config{}), []record(nil)
 	for _, r := range theirs {
@@ -85,8 +87,9 @@ func (l *List) adopt(theirs []record) {
 			l.undeleted, givenUp = append(l.undeleted, r), givenUp+1
 		}
 	}
+	isRestoring := l.origin != inUse && l.origin != blank || len(next.UnconfirmedRestores()) > 0
 	for checksum := range l.records.settings.all {
-		if !next.records.settings.has(checksum) {
+		if !next.records.settings.has(checksum) && !(isRestoring && l.passOnIfOnlyRestricts(checksum, next)) {
 			delete(l.unsavedSettings, checksum)
 			l.undeleted, givenUp = append(l.undeleted, record{setting: new(access.SettingChange), digest: settingDigest(checksum)}), givenUp+1
 		}
@@ -107,6 +110,17 @@ func (l *List) adopt(theirs []record) {
 	l.decide()
 	l.wake()
 	signal(l.toSave)
+}
+
+// passOnIfOnlyRestricts gives the next list a matter or a filing that stands here, if that list's restore makes it void.
+func (l *List) passOnIfOnlyRestricts(checksum uint64, next *List) bool {
+	r, err := l.readSetting(checksum, l.unsavedSettings[checksum])
+	if err != nil || r.setting.Kind != access.OfMatter && r.setting.Kind != access.OfFiling {
+		return false
+	}
+	stands := slices.ContainsFunc(l.access.Standing(r.setting.Key), func(c latest.Change) bool { return c.ID == r.setting.ID })
+	voids := func(b *bar) bool { return b.restore != "" && !next.cutoffs.keeps(b, r.act()) }
+	return stands && slices.ContainsFunc(next.cutoffs.against(r), voids) && next.take(r)
 }
 
 // merge is for a list whose claim is as good as this one's. If either has been used since they parted,

@@ -3,6 +3,7 @@ package policy
 import (
 	"encoding/json"
 	"log/slog"
+	"maps"
 	"slices"
 )
 
@@ -13,11 +14,13 @@ import (
 type GivenUp struct {
 	Shares int `json:"shares"`
 	Lifts  int `json:"lifts"`
+	// Settings counts the changes of matters and filings that not all the disks had. They stay, but only restrict.
+	Settings int `json:"settings,omitzero"`
 }
 
 // max stands in for a sum, since several nodes, or several disputes, may count the same records.
 func (g GivenUp) max(h GivenUp) GivenUp {
-	return GivenUp{max(g.Shares, h.Shares), max(g.Lifts, h.Lifts)}
+	return GivenUp{Shares: max(g.Shares, h.Shares), Lifts: max(g.Lifts, h.Lifts)}
 }
 
 // givenUpNote is what this list's disputes have dropped, and the restores that then kept the cluster closed.
@@ -42,10 +45,10 @@ func (l *List) isUnconfirmed(restore string) bool {
 
 // stoodBeforeClosing is also true of a record that only an unconfirmed restore makes void,
 // since news of that restore can come before the dispute ends.
-func (l *List) stoodBeforeClosing(r record) bool {
+func (l *List) stoodBeforeClosing(a *act) bool {
 	c := &l.cutoffs
-	voids := func(b *bar) bool { return !l.isUnconfirmed(b.restore) && !c.keeps(b, r.act()) }
-	return !c.void[r.checksum()] || !slices.ContainsFunc(c.against(r), voids)
+	voids := func(b *bar) bool { return !l.isUnconfirmed(b.restore) && !c.keeps(b, a) }
+	return !c.void[a.checksum] || !slices.ContainsFunc(c.againstAct(a), voids)
 }
 
 // ownGivenUp is zero once the cluster has been reopened. The caller holds the lock.
@@ -66,7 +69,7 @@ func (l *List) countGivenUp(theirs []record) (finish func()) {
 	earlier, before := l.ownGivenUp(), map[digest]record{}
 	for _, side := range []*List{l, other} {
 		for r := range side.records.all {
-			if r.isShareOrLift() && side.stoodBeforeClosing(r) {
+			if r.isShareOrLift() && side.stoodBeforeClosing(r.act()) {
 				before[r.digest] = r
 			}
 		}
@@ -100,6 +103,13 @@ func (l *List) GivenUp() GivenUp {
 	for _, a := range l.answers {
 		if a.lineage != nil && !a.isHeld {
 			most = most.max(a.lineage.givenUp)
+		}
+	}
+	if len(l.UnconfirmedRestores()) > 0 && len(l.cutoffs.void) > 0 {
+		for a := range eachAct(slices.Collect(maps.Values(l.cutoffs.settingsBy))) {
+			if l.cutoffs.void[a.checksum] && l.stoodBeforeClosing(a) {
+				most.Settings++
+			}
 		}
 	}
 	return most

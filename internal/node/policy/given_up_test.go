@@ -5,9 +5,13 @@ import (
 	"log"
 	"math/rand/v2"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"quillmesh.dev/quillmesh/internal/identity/access"
+	"quillmesh.dev/quillmesh/internal/identity/auth"
 )
 
 func (n *network) wantGivenUp(want GivenUp, names []string) {
@@ -82,4 +86,36 @@ func TestEveryNodeTellsWhatAMergeGaveUp(t *testing.T) {
 		n.offer("a1", Request{ConfirmsRestores: n.lists["a1"].UnconfirmedRestores()}, nil)
 		n.wantGivenUp(GivenUp{}, names)
 	})
+}
+
+// Two sites get copies from before an earlier restore. The third's text, which wins, was written under a restriction that only its copy has.
+func TestMixedBackupsKeepEveryCopysRestrictions(t *testing.T) {
+	for seed := range uint64(4) {
+		run(t, six, func(n *network) {
+			n.mustSetAcme("a1", access.Matter{Team: teamOf(auth.Editor, "ann", "eve")}, Fence{})
+			early := n.disks["a1"].backup()
+			n.restoreAll(six, early, true)
+			n.mustSetAcme("a1", access.Matter{Restricted: true, Team: teamOf(auth.Editor, "ann", "bob")}, Fence{})
+			filing := &access.Setting{Key: access.Key{Kind: access.OfFiling, Name: "letter"}, FiledIn: "acme"}
+			if _, err := n.lists["a1"].Offer(access.WithCaller(n.Context(), administrator), Request{Setting: filing}); err != nil {
+				t.Fatal(err)
+			}
+			late := n.disks["a1"].backup()
+
+			n.stop(six...)
+			for _, name := range six {
+				n.putBack(name, map[bool]map[string][]byte{false: early, true: late}[name[0] == 'c'])
+			}
+			for range 2 {
+				n.startInAnyOrder(rand.New(rand.NewPCG(seed, 0)), six)
+				n.wantComplete(true, six...)
+				n.wantGivenUp(GivenUp{Settings: 2}, six)
+				n.wantAcme(access.Matter{Restricted: true, Team: teamOf(auth.Editor, "ann")}, true, six...)
+				if matters := n.lists["a1"].Access().MattersOf("letter"); !slices.Contains(matters, "acme") {
+					t.Errorf("the document is filed in %q", matters)
+				}
+				n.stop(six...)
+			}
+		})
+	}
 }

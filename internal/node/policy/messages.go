@@ -128,7 +128,7 @@ func decodeLineage(encoded *pb.PolicyMessage_Lineage) *lineage {
 	if encoded == nil {
 		return nil
 	}
-	givenUp := GivenUp{int(encoded.GivenUpShares), int(encoded.GivenUpLifts)}
+	givenUp := GivenUp{Shares: int(encoded.GivenUpShares), Lifts: int(encoded.GivenUpLifts)}
 	return &lineage{encoded.Restores, encoded.Used, encoded.Complete, givenUp}
 }
 

@@ -119,6 +119,7 @@ func (r *Reconciler[R]) Step() (load float64) {
 	r.planner.survey(now, alive, r.willing(alive, now), kept, now < mesh.Instant(r.forcedUntil.Load()))
 	r.isNeeded.Store(r.planner.inputs.IsAnyIndispensable(r.directory.Layout().Mine))
 	r.surveyOldCopies(kept, now)
+	r.planner.inputs.Orphaned = r.orphaned(kept)
 	r.planner.surveyOwn(r.joinedAndRefused())
 	r.planner.inputs.Inheritable = r.inheritable()
 	r.reportFounding()

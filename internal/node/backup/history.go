@@ -1,0 +1,144 @@
+package backup
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"quillmesh.dev/quillmesh/internal/core/view"
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// The store still has what an override or a restore gave up. Copies from either side of such a fork would never form a view,
+// and an erasure from before it may have been undone. This file puts each shard's timelines in order, and says which copies go together.
+
+// history is a place in that order. A restore of the whole cluster begins a later one in every shard.
+type history struct {
+	restore string
+	rank    int // among the shard's timelines, or unranked
+}
+
+// unranked is for a timeline on which no copy is known to have worked, as in the runs of release 0.4.
+const unranked = -1
+
+func (h history) compare(other history) int {
+	return cmp.Or(strings.Compare(h.restore, other.restore), cmp.Compare(h.rank, other.rank))
+}
+
+// timeline is the first era in which any copy worked on it.
+type timeline struct {
+	era
+	restore string
+}
+
+// rankTimelines goes by the lineage that is followed.
+func (c *Catalog) rankTimelines() {
+	c.timelines = [partCount][]timeline{}
+	for _, r := range c.runs {
+		for _, e := range r.Eras {
+			if e.Since != 0 && e.Part < Own && e.Since <= c.believedUntil(r, e.Part) {
+				e.Since = r.believed(e.Since)
+				c.timelines[e.Part] = append(c.timelines[e.Part], timeline{e, r.Restore})
+			}
+		}
+	}
+	for p, all := range c.timelines {
+		slices.SortFunc(all, func(a, b timeline) int {
+			return cmp.Or(strings.Compare(a.restore, b.restore), cmp.Compare(a.Since, b.Since))
+		})
+		var ranked []timeline
+		for _, t := range all {
+			if !slices.ContainsFunc(ranked, func(known timeline) bool { return known.Timeline == t.Timeline }) {
+				// Whatever the clocks said, a timeline comes before those that came through it.
+				i := slices.IndexFunc(ranked, func(known timeline) bool { _, came := known.Kept[t.Timeline]; return came })
+				if i < 0 {
+					i = len(ranked)
+				}
+				ranked = slices.Insert(ranked, i, t)
+			}
+		}
+		c.timelines[p] = ranked
+	}
+}
+
+func (c *Catalog) rankOf(p Part, id view.Timeline) int {
+	return slices.IndexFunc(c.timelines[p], func(t timeline) bool { return t.Timeline == id })
+}
+
+// historyOf is where a run's copy of a shard was in a segment.
+func (c *Catalog) historyOf(r *run, p Part, segment uint64) history {
+	h := history{r.Restore, unranked}
+	if e := r.eraOf(p, segment); e != nil {
+		h.rank = c.rankOf(p, e.Timeline)
+	} else if len(r.Eras) == 0 { // A node of release 0.4 is on the timeline that the others were on when it last heard them.
+		for rank, t := range c.timelines[p] {
+			if t.restore == r.Restore && t.Since <= r.End.worked().At {
+				h.rank = rank
+			}
+		}
+	}
+	return h
+}
+
+func (s located) era() *era { return s.run.eraOf(s.Part, s.From.Segment) }
+
+// givesUp reports whether an era's history lacks some of what a copy of another timeline holds.
+func (e *era) givesUp(s located) bool {
+	other := s.era()
+	if e == nil || other == nil || other.Timeline == e.Timeline {
+		return false
+	}
+	kept, cameThrough := e.Kept[other.Timeline]
+	return !cameThrough || !kept.Includes(s.Held)
+}
+
+// copies are those that take one part nearest to a time, one for each site that has any.
+type copies []located
+
+// inOneHistory leaves out the copies that the latest history among them has given up. If that history began by giving up anything,
+// it also says from when the store has it.
+func (c *Catalog) inOneHistory(all copies) (kept copies, latest history, forkedAt int64) {
+	if len(all) == 0 {
+		return nil, latest, 0
+	}
+	historyOf := func(s located) history { return c.historyOf(s.run, s.Part, s.From.Segment) }
+	newest := slices.MaxFunc(all, func(a, b located) int { return historyOf(a).compare(historyOf(b)) })
+	latest = historyOf(newest)
+	if known := filter(all, func(s located) bool { return s.era() != nil }); len(known) > 0 {
+		newest = slices.MaxFunc(known, func(a, b located) int { return historyOf(a).compare(historyOf(b)) })
+	}
+	e, rank := newest.era(), historyOf(newest).rank
+	kept = slices.DeleteFunc(slices.Clone(all), e.givesUp)
+	gaveUp := len(kept) < len(all)
+	forkedAt = newest.From.At
+	for _, s := range c.kept[newest.Part] {
+		if other := s.era(); e != nil && other != nil && other.Timeline == e.Timeline {
+			forkedAt = min(forkedAt, s.From.At)
+		} else if other != nil && rank > 0 && other.Timeline == c.timelines[s.Part][rank-1].Timeline {
+			gaveUp = gaveUp || e.givesUp(s)
+		}
+	}
+	if !gaveUp {
+		return kept, latest, 0
+	}
+	return kept, latest, forkedAt
+}
+
+// lastHistory is the latest in which the store names all of a shard's erased documents.
+func (c *Catalog) lastHistory(p Part) history {
+	last := history{rank: unranked}
+	for _, s := range c.kept[p] {
+		if h := c.historyOf(s.run, p, s.From.Segment); s.From.At <= c.believedUntil(s.run, p) && h.compare(last) > 0 {
+			last = h
+		}
+	}
+	if rank := len(c.timelines[p]) - 1; rank >= 0 {
+		if h := (history{c.timelines[p][rank].restore, rank}); h.compare(last) > 0 {
+			return h
+		}
+	}
+	return last
+}
+
+// enough is how many sites' copies a restore needs of each part. One of them then has each edit that had been acknowledged.
+const enough = mesh.Sites - 1
