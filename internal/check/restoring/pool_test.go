@@ -19,14 +19,15 @@ import (
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
-// record reads one of a run's plain records.
-func (f firm) record(run, name string) (value map[string]any) {
-	stored, err := os.ReadFile(filepath.Join(run, name))
+// record reads the latest of a run's plain records of one kind.
+func (f firm) record(run, kind string) (name string, value map[string]any) {
+	all, _ := filepath.Glob(filepath.Join(run, kind+"-??????????"))
+	stored, err := os.ReadFile(all[len(all)-1])
 	must(f, err)
 	in := json.NewDecoder(bytes.NewReader(stored))
 	in.UseNumber()
 	must(f, in.Decode(&value))
-	return value
+	return filepath.Base(all[len(all)-1]), value
 }
 
 // openHole gives a function that has every site's backup of the odd shards end now, as a hole would that was never mended.
@@ -34,19 +35,19 @@ func (f firm) openHole() (afterTheLoss func()) {
 	runs, _ := filepath.Glob(filepath.Join(f.store, "run-*"))
 	ends := map[string]map[string]any{}
 	for _, run := range runs {
-		ends[run] = f.record(run, "end")
+		_, ends[run] = f.record(run, "end")
 	}
 	return func() {
 		for run, end := range ends {
-			index := f.record(run, "index")
+			name, index := f.record(run, "index")
 			for _, s := range index["stretches"].([]any) {
 				if part, _ := s.(map[string]any)["part"].(json.Number).Int64(); part%2 == 1 && s.(map[string]any)["to"] == nil {
 					s.(map[string]any)["to"] = end
 				}
 			}
 			content, _ := json.Marshal(index)
-			sum := sha256.Sum256(append([]byte(filepath.Base(run)+"/index"), content...))
-			must(f, os.WriteFile(filepath.Join(run, "index"), fmt.Appendf(content, "\n1 %x\n", sum), 0o600))
+			sum := sha256.Sum256(append([]byte(filepath.Base(run)+"/"+name), content...))
+			must(f, os.WriteFile(filepath.Join(run, name), fmt.Appendf(content, "\n1 %x\n", sum), 0o600))
 		}
 	}
 }

@@ -135,7 +135,7 @@ func (c *cutter) cut(rows int) (*segment, error) {
 	}
 	open := map[Part]tail{}
 	for p := range partCount {
-		if h.Whole[p] = isFull[p] && c.parts[p].whole.Segment != 0; h.Whole[p] {
+		if h.Whole[p] = isFull[p] && c.parts[p].whole.Segment != 0; h.Whole[p] && tails[p] != (tail{Worked: heard.At}) {
 			open[p] = tails[p]
 		}
 		c.mark(p, h.Whole[p], now, tails[p])

@@ -37,6 +37,7 @@ type naming struct {
 // erasures reads the names of all the documents that the lineage has erased, at any time and any site.
 func (r Reader) erasures(ctx context.Context, c *Catalog) (map[string]naming, error) {
 	all := map[string]naming{}
+	missing := map[*run]lostList{} // the last of each run
 	for _, run := range c.runs {
 		floor, until := c.floor(run), c.until[run.Restore]
 		for _, n := range run.Erasures {
@@ -52,10 +53,14 @@ func (r Reader) erasures(ctx context.Context, c *Catalog) (map[string]naming, er
 				}
 			}
 			content, _, err := r.piece(ctx, erasedName(run.name, n), nil)
-			if errors.Is(err, objects.ErrMissing) && c.namesAgain(run, n) {
+			if err != nil {
+				err = fmt.Errorf("%w. It names erased documents. To go on without that run, move the folder %s out of the store", err, run.name)
+			}
+			if errors.Is(err, objects.ErrMissing) {
+				missing[run] = lostList{n, err}
 				continue
 			} else if err != nil {
-				return nil, fmt.Errorf("%w. It names erased documents. To go on without that run, move the folder %s out of the store", err, run.name)
+				return nil, err
 			}
 			var names []string
 			if err := json.Unmarshal(content, &names); err != nil {
@@ -71,6 +76,11 @@ func (r Reader) erasures(ctx context.Context, c *Catalog) (map[string]naming, er
 			}
 		}
 	}
+	for _, run := range c.runs {
+		if lost, found := missing[run]; found && !c.namesAllUpTo(run.dateAfter(lost.segment), missing) {
+			return nil, lost.err
+		}
+	}
 	for _, name := range slices.Sorted(maps.Keys(all)) {
 		if !all[name].believed {
 			return nil, errTwins(c.twins, fmt.Sprintf(" No other site has erased %q.", name))
@@ -79,12 +89,31 @@ func (r Reader) erasures(ctx context.Context, c *Catalog) (map[string]naming, er
 	return all, nil
 }
 
-// namesAgain reports whether a run's site has shipped a base of every shard since one of its segments.
-func (c *Catalog) namesAgain(r *run, segment uint64) bool {
-	isLater := func(s located) bool {
-		return s.run == r && s.Base.Segment > segment || s.run != r && s.run.Site == r.Site && s.run.Restore == r.Restore && s.Base.At > r.End.At
+// lostList is a list of erased documents that the store no longer has.
+type lostList struct {
+	segment uint64
+	err     error
+}
+
+// namesAllUpTo reports whether each shard has a copy that has named all that was erased by a time, in lists that are still there.
+func (c *Catalog) namesAllUpTo(at int64, missing map[*run]lostList) bool {
+	namesAll := func(s located) bool {
+		return missing[s.run].segment < s.Base.Segment && min(s.reach(), c.believedUntil(s.run, s.Part)) >= at
 	}
-	return !slices.ContainsFunc(c.kept[:Own], func(kept []located) bool { return !slices.ContainsFunc(kept, isLater) })
+	return !slices.ContainsFunc(c.kept[:Own], func(kept []located) bool { return !slices.ContainsFunc(kept, namesAll) })
+}
+
+// dateAfter is the earliest date in the index that is no earlier than a segment.
+func (r *run) dateAfter(segment uint64) int64 {
+	at := r.End.At
+	for _, s := range r.Stretches {
+		for _, known := range []position{s.Base.position, s.From, s.To} {
+			if known.Segment >= segment {
+				at = min(at, known.At)
+			}
+		}
+	}
+	return at
 }
 
 // erase takes the erased documents out of the shards that have been restored.

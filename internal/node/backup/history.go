@@ -85,7 +85,7 @@ func (s located) era() *era { return s.run.eraOf(s.Part, s.From.Segment) }
 // givesUp reports whether an era's history lacks some of what a copy of another timeline holds.
 func (e *era) givesUp(s located) bool {
 	other := s.era()
-	if e == nil || other == nil || other.Timeline == e.Timeline {
+	if other == nil || other.Timeline == e.Timeline {
 		return false
 	}
 	kept, cameThrough := e.Kept[other.Timeline]
@@ -95,33 +95,38 @@ func (e *era) givesUp(s located) bool {
 // copies are those that take one part nearest to a time, one for each site that has any.
 type copies []located
 
-// inOneHistory leaves out the copies that the latest history among them has given up. If that history began by giving up anything,
-// it also says from when the store has it.
-func (c *Catalog) inOneHistory(all copies) (kept copies, latest history, forkedAt int64) {
+// inOneHistory leaves out the copies that the latest history among them has given up.
+func (c *Catalog) inOneHistory(all copies) (kept copies, latest history) {
 	if len(all) == 0 {
-		return nil, latest, 0
+		return nil, latest
 	}
 	historyOf := func(s located) history { return c.historyOf(s.run, s.Part, s.From.Segment) }
-	newest := slices.MaxFunc(all, func(a, b located) int { return historyOf(a).compare(historyOf(b)) })
-	latest = historyOf(newest)
+	byHistory := func(a, b located) int { return historyOf(a).compare(historyOf(b)) }
+	latest = historyOf(slices.MaxFunc(all, byHistory))
 	if known := filter(all, func(s located) bool { return s.era() != nil }); len(known) > 0 {
-		newest = slices.MaxFunc(known, func(a, b located) int { return historyOf(a).compare(historyOf(b)) })
+		return slices.DeleteFunc(slices.Clone(all), slices.MaxFunc(known, byHistory).era().givesUp), latest
 	}
-	e, rank := newest.era(), historyOf(newest).rank
-	kept = slices.DeleteFunc(slices.Clone(all), e.givesUp)
-	gaveUp := len(kept) < len(all)
-	forkedAt = newest.From.At
-	for _, s := range c.kept[newest.Part] {
-		if other := s.era(); e != nil && other != nil && other.Timeline == e.Timeline {
-			forkedAt = min(forkedAt, s.From.At)
-		} else if other != nil && rank > 0 && other.Timeline == c.timelines[s.Part][rank-1].Timeline {
-			gaveUp = gaveUp || e.givesUp(s)
+	return all, latest
+}
+
+// lastFork is when the store first shows the timeline that a shard was on at a time, or 0 if it shows no earlier one.
+// It also reports whether that timeline gave up anything that the store has of the one before.
+func (c *Catalog) lastFork(p Part, at int64) (forkedAt int64, gaveUp bool) {
+	for rank := len(c.timelines[p]) - 1; rank > 0; rank-- {
+		t := &c.timelines[p][rank]
+		forkedAt, gaveUp = t.Since, false
+		for _, s := range c.kept[p] {
+			if e := s.era(); e != nil && e.Timeline == t.Timeline {
+				forkedAt = min(forkedAt, s.From.At)
+			} else if e != nil && e.Timeline == c.timelines[p][rank-1].Timeline {
+				gaveUp = gaveUp || t.givesUp(s)
+			}
+		}
+		if forkedAt <= at {
+			return forkedAt, gaveUp
 		}
 	}
-	if !gaveUp {
-		return kept, latest, 0
-	}
-	return kept, latest, forkedAt
+	return 0, false
 }
 
 // lastHistory is the latest in which the store names all of a shard's erased documents.

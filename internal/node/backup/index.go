@@ -66,7 +66,7 @@ type end struct {
 	Hash   []byte        `json:"hash"`
 	Weight int64         `json:"weight"`          // what the commits so far would cost a restore, as bytes
 	Index  uint64        `json:"index,omitzero"`  // the segment that wrote the current one
-	Tails  map[Part]tail `json:"tails,omitempty"` // of the stretches that go on
+	Tails  map[Part]tail `json:"tails,omitempty"` // of the stretches that go on, unless Heard says it all
 	// Heard is where the node last heard another site, if that was before this segment. Alone, a site can commit nothing.
 	Heard position `json:"heard,omitzero"`
 }

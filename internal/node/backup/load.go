@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -79,7 +80,10 @@ func readRun(ctx context.Context, from objects.Store, name string) (*run, error)
 	if r.oldEnd = old.Segment; old.Segment > latest.Segment {
 		latest = old
 	}
-	err = readRecord(ctx, from, indexName(name, latest.Index), &r.index)
+	err = r.readIndex(ctx, from, latest.Index)
+	if name := indexName(name, latest.Index); err == nil && !slices.Contains(r.records, name) {
+		return nil, fmt.Errorf("the store's listing lacks %s, which it has: try again", name) // It may lack the latest end too.
+	}
 	if isByRelease04 := latest.Index == 0 && latest.Segment > 0; !isByRelease04 && !slices.Contains(r.records, indexName(name, 0)) {
 		if err == nil {
 			_, err = get(ctx, from, segmentName(name, r.restsOn()))
@@ -101,6 +105,29 @@ func readRun(ctx context.Context, from objects.Store, name string) (*run, error)
 		return nil, err
 	}
 	return r, nil
+}
+
+// remembering is a store for a reader that comes back every few seconds. An index never changes, so each is fetched once.
+type remembering struct {
+	objects.Store
+	indexes sync.Map // by name
+}
+
+func (r *run) readIndex(ctx context.Context, from objects.Store, n uint64) error {
+	name := indexName(r.name, n)
+	store, remembers := from.(*remembering)
+	if !remembers || n == 0 || !slices.Contains(r.records, name) { // Release 0.4 overwrites index 0.
+		return readRecord(ctx, from, name, &r.index)
+	}
+	if known, found := store.indexes.Load(name); found {
+		r.index = known.(index)
+		return nil
+	}
+	err := readRecord(ctx, from, name, &r.index)
+	if err == nil {
+		store.indexes.Store(name, r.index)
+	}
+	return err
 }
 
 // readWithoutEnd is for a run that has only just begun, or has all but expired. It writes an end before its first piece, and that is deleted after its last.

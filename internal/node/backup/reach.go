@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -51,23 +52,29 @@ func (c *Catalog) selectCopies(at int64, parts Parts) (s selection, err error) {
 	return s, err
 }
 
-// keepToOneHistory fills in the copies. It gives the time of the latest fork that the selection cannot cross, or 0.
+// keepToOneHistory fills in the copies. A fork that gave something up is crossed by every part or by none.
+// So if two sites have not shipped every part since, this gives the time of that fork, and otherwise 0.
 func (c *Catalog) keepToOneHistory(s *selection, parts Parts) (uncrossed int64) {
 	var forks []int64
+	var lastLoss int64
 	for p := range partCount {
 		if !parts[p] {
 			continue
 		}
-		var forkedAt int64
-		s.copies[p], s.histories[p], forkedAt = c.inOneHistory(c.copiesOf(s.among, p, s.at))
-		if forks = append(forks, forkedAt); len(s.copies[p]) < enough {
-			uncrossed = max(uncrossed, forkedAt)
-		} else {
+		all := c.copiesOf(s.among, p, s.at)
+		s.copies[p], s.histories[p] = c.inOneHistory(all)
+		forkedAt, gaveUp := c.lastFork(p, s.at)
+		if forks = append(forks, forkedAt); gaveUp || len(s.copies[p]) < len(all) {
+			lastLoss = max(lastLoss, forkedAt)
+		}
+		if len(s.copies[p]) >= enough {
 			s.reach = min(s.reach, s.copies[p].reach(enough))
+		} else if len(all) >= enough {
+			uncrossed = max(uncrossed, cmp.Or(forkedAt, slices.MaxFunc(all, func(a, b located) int { return cmp.Compare(a.From.At, b.From.At) }).From.At))
 		}
 	}
-	if latest := slices.Max(append(forks, 0)); latest > s.reach {
-		return max(uncrossed, latest)
+	if lastLoss > s.reach { // The shards take one fork at different moments, and some may have lost nothing by it.
+		return slices.Min(filter(forks, func(at int64) bool { return at > s.reach }))
 	}
 	return uncrossed
 }

@@ -59,6 +59,7 @@ type Shipper struct {
 	config Config
 	source Source
 	every  time.Duration
+	recent *remembering // for the readings that change no index
 
 	abort    context.CancelFunc
 	stopping chan struct{}
@@ -84,6 +85,7 @@ func Start(config Config, source Source) *Shipper { return start(config, source,
 
 func newShipper(config Config, source Source, every time.Duration) *Shipper {
 	s := &Shipper{config: config, source: source, every: every, stopping: make(chan struct{}), ended: make(chan struct{})}
+	s.recent = &remembering{Store: config.Store}
 	s.restorableAt, s.emptyAt = source.Tap.running(), source.Tap.running()
 	s.setCurrent(s.restorableAt)
 	if source.Cluster() != 0 {
@@ -462,7 +464,7 @@ func (s *Shipper) keepExpiring(ctx context.Context, r run, p *pipe) {
 		case <-ctx.Done():
 			return
 		}
-		floor, err := tend(ctx, s.config, s.source, r, &s.pace)
+		floor, err := tend(ctx, Config{Store: s.recent, Keep: s.config.Keep}, s.source, r, &s.pace)
 		p.floor.Store(floor)
 		if s.expiryFailing.Store(err != nil); err != nil && ctx.Err() == nil {
 			slog.Error("cannot delete expired backups, which may hold erased text: trying again later", "error", err)

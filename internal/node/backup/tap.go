@@ -6,13 +6,20 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/kv"
-	"quillmesh.dev/quillmesh/internal/node/store"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
+// Followed is a node's disk, as a store.Store offers it.
+type Followed interface {
+	kv.Disk
+	Follow(observe func(kv.Batch) (inOrder func()))
+	ViewBetweenCommits(inOrder func()) (kv.View, uint64)
+	Found() (by kv.Run, commit uint64)
+}
+
 // Tap keeps a disk's commits until they are shipped. It never makes one wait: if it is full, it notes which parts have a hole.
 type Tap struct {
-	disk    *store.Store
+	disk    Followed
 	now     func() time.Time
 	running func() time.Duration // which no step of the clock changes
 	limit   int
@@ -37,7 +44,7 @@ type commit struct {
 }
 
 // NewTap must be called before the disk's first commit. It keeps up to so many bytes, and its Shipper as many again.
-func NewTap(disk *store.Store, limit int) *Tap {
+func NewTap(disk Followed, limit int) *Tap {
 	began := time.Now()
 	t := &Tap{disk: disk, now: time.Now, running: func() time.Duration { return time.Since(began) }, limit: limit, filling: make(chan struct{}, 1)}
 	disk.Follow(t.observe)

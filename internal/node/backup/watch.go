@@ -68,7 +68,8 @@ func (s *Shipper) keepLooking(ctx context.Context) {
 	}
 	for looks := 1; ; looks++ {
 		if looks%100 == 0 {
-			l.settled = nil // One of them may have been damaged.
+			l.settled = nil // What is remembered may have been damaged, or superseded.
+			s.recent.indexes.Clear()
 		}
 		if err := s.look(ctx, &l); err == nil || looks == 1 {
 			toldAt = time.Now() // It takes a moment until two sites have shipped their first bases.
@@ -84,7 +85,7 @@ func (s *Shipper) keepLooking(ctx context.Context) {
 
 func (s *Shipper) look(ctx context.Context, l *lookout) error {
 	restore, _ := s.source.LastRestore()
-	reach, answered, err := l.reach(ctx, s.config.Store, s.source.Cluster(), restore)
+	reach, answered, err := l.reach(ctx, s.recent, s.source.Cluster(), restore)
 	restorableAt := max(s.source.Tap.running()-max(s.source.Tap.now().Sub(timeOf(reach)), 0), s.emptyAt)
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -190,7 +191,7 @@ func (s *Shipper) keepPatrolling(ctx context.Context, name string) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		if err := p.round(ctx, s.config.Store); errors.Is(err, errRunLost) {
+		if err := p.round(ctx, s.recent); errors.Is(err, errRunLost) {
 			return err
 		}
 	}
