@@ -123,13 +123,19 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: This node's latest changes are not in the backup. It may be shipping new bases after a crash or a move. Otherwise its log says why.
+          summary: The store cannot restore this node's latest changes. It may be shipping new bases after a crash or a move. Otherwise its log says why.
       - alert: QuillmeshBackupOldAtTwoSites
-        expr: count(max by (site) (quillmesh_backup_age_seconds) > 60) > 1
+        expr: (count(max by (site) (quillmesh_backup_age_seconds) <= 60) or vector(0)) < 2 and on () count(quillmesh_backup_age_seconds)
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: Two sites' backups are old, so a loss of all sites could lose recent edits. Run quillmesh backups verify, and read the nodes' logs.
+          summary: Fewer than two sites have a current backup, so a loss of all sites could lose recent edits. Run quillmesh backups verify, and read the nodes' logs.
+      - alert: QuillmeshBackupsStopped
+        expr: (max_over_time(quillmesh_backup_age_seconds[7d]) unless on (instance) quillmesh_backup_age_seconds) and on (instance) up == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: This node runs, but no longer ships backups. See whether its cluster file still has [backup].
       - alert: QuillmeshBackupsDoNotExpire
         expr: quillmesh_backup_expiry_failing > 0
         for: 1h

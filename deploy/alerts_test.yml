@@ -267,17 +267,40 @@ tests:
         exp_alerts:
           - exp_labels: {instance: troubled, site: b, severity: warning}
             exp_annotations:
-              summary: This node's latest changes are not in the backup. It may be shipping new bases after a crash or a move. Otherwise its log says why.
+              summary: The store cannot restore this node's latest changes. It may be shipping new bases after a crash or a move. Otherwise its log says why.
       - {alertname: QuillmeshBackupOldAtTwoSites, eval_time: 15m}
       - alertname: QuillmeshBackupOldAtTwoSites
         eval_time: 30m
         exp_alerts:
           - exp_labels: {severity: critical}
             exp_annotations:
-              summary: Two sites' backups are old, so a loss of all sites could lose recent edits. Run quillmesh backups verify, and read the nodes' logs.
+              summary: Fewer than two sites have a current backup, so a loss of all sites could lose recent edits. Run quillmesh backups verify, and read the nodes' logs.
       - alertname: QuillmeshBackupsDoNotExpire
         eval_time: 70m
         exp_alerts:
           - exp_labels: {instance: troubled, severity: warning}
             exp_annotations:
               summary: Expired backups, which may hold erased text, cannot be deleted. This node's log says why.
+  - interval: 1m
+    input_series:
+      - {series: 'quillmesh_backup_age_seconds{instance="down",site="a"}', values: '2x5 stale'}
+      - {series: 'quillmesh_backup_age_seconds{instance="renewed",site="b"}', values: '2x20 stale'}
+      - {series: 'quillmesh_backup_age_seconds{instance="well",site="c"}', values: '2x40'}
+      - {series: 'up{instance="down"}', values: '1x5 0x35'}
+      - {series: 'up{instance="renewed"}', values: '1x40'}
+      - {series: 'up{instance="well"}', values: '1x40'}
+    alert_rule_test:
+      - {alertname: QuillmeshBackupsStopped, eval_time: 15m}
+      - {alertname: QuillmeshBackupOldAtTwoSites, eval_time: 15m}
+      - alertname: QuillmeshBackupsStopped
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {instance: renewed, site: b, severity: critical}
+            exp_annotations:
+              summary: This node runs, but no longer ships backups. See whether its cluster file still has [backup].
+      - alertname: QuillmeshBackupOldAtTwoSites
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: Fewer than two sites have a current backup, so a loss of all sites could lose recent edits. Run quillmesh backups verify, and read the nodes' logs.

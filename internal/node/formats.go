@@ -172,6 +172,7 @@ func (n *Node) turnOn(format wire.Format) (ok bool) {
 		n.end(fmt.Errorf("cannot record format %d on the disk: %w", format, err))
 		return false
 	}
+	n.disk.tap.NoteRaising(n.Format())
 	n.format.TurnOn(format)
 	slog.Info("turned a format on", "format", format)
 	return true

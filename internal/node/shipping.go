@@ -91,7 +91,7 @@ func (c collector) collectShipping(m meter) {
 	if c.shipper == nil {
 		return
 	}
-	m.gauge("backup_age_seconds", "How far the store of backups is behind this node, in the shard where that is most.", c.shipper.Age().Seconds(), "site", c.Site())
+	m.gauge("backup_age_seconds", "How long ago the latest time is to which the store of backups restores the cluster, and this node's shards.", c.shipper.Age().Seconds(), "site", c.Site())
 	m.gauge("backup_expiry_failing", "Whether expired backups could not be deleted.", one(c.shipper.ExpiryFailing()))
 	m.counter("backup_shipped_bytes_total", "Bytes that the store of backups has taken.", c.shipper.ShippedBytes())
 }

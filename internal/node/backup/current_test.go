@@ -17,7 +17,6 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/view"
 	"quillmesh.dev/quillmesh/internal/kv"
-	"quillmesh.dev/quillmesh/internal/kv/kvtest"
 )
 
 var (
@@ -194,7 +193,7 @@ func (a *audit) override(last *machine) {
 func (a *audit) restoreByHand() {
 	a.wipe(a.nodes...)
 	a.sleep(3 * time.Second)
-	from, restore := a.IntN(len(a.pasts)), fmt.Sprintf("t%012xRANDOM", time.Now().UnixMilli())
+	from, restore := a.IntN(len(a.pasts)), restoreIDAt(time.Now())
 	if a.IntN(3) == 0 && a.pasts[from].restore == a.now().restore {
 		restore = a.now().restore
 	}
@@ -289,9 +288,9 @@ func (a *audit) restoreAndCompare(at time.Time) (reach time.Time, err error) {
 		} else if err != nil {
 			return reach, err
 		}
-		reader, disk := Reader{a.store.tree, []age.Identity{noKey{}}}, blankDisk{kvtest.NewDisk()}
+		reader, disk := Reader{a.store.tree, []age.Identity{noKey{}}}, newBlankDisk()
 		if err = reader.Restore(a.Context(), plan, disk); errors.Is(err, ErrUndone) && (!at.IsZero() || plan.Reach.Before(a.now().since)) {
-			plan.Undone, disk = Keep, blankDisk{kvtest.NewDisk()}
+			plan.Undone, disk = Keep, newBlankDisk()
 			err = reader.Restore(a.Context(), plan, disk)
 		}
 		must(a, err)

@@ -111,7 +111,7 @@ func (c *cutter) cut(rows int) (*segment, error) {
 		heard = position{c.End.worked().Segment, now.At - alone.Milliseconds()}
 	}
 	c.cutAt = running
-	h := header{Site: c.Site, At: now.At, Format: c.source.Format(), Previous: c.End.Hash}
+	h := header{Site: c.Site, At: now.At, Format: c.source.Format(), Raised: got.raised, Previous: c.End.Hash}
 
 	erased := c.inspect(&got, now)
 	var tails [partCount]tail

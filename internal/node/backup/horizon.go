@@ -70,7 +70,7 @@ func (c *Catalog) writeHorizon(ctx context.Context, to objects.Store, format wir
 	oldName := oldHorizonName(c.runs[0].Cluster)
 	records := []object{encodeRecord(fmt.Sprintf("%s-%013d-%d", oldName, next.At, next.Keep), next)}
 	if !format.Has(wire.BackupsWrittenOnce) {
-		records = append(records, encodeRecord(oldName, next.At))
+		records = append(records, encodeOldRecord(oldName, next.At))
 	}
 	if err := putAll(ctx, to, records); err != nil {
 		return err

@@ -312,7 +312,25 @@ func TestExpirySparesTheStartOfABaseThatIsNotWholeYet(t *testing.T) {
 func TestACommitThatDoesNotFitInTheTapIsMadeUpForByANewBase(t *testing.T) {
 	w := newWorld(t, time.Hour, 4000)
 	w.shipAll()
-	w.sites[0].set(2, "large", strings.Repeat("x", 5000))
+	for i := range 6 {
+		w.sites[0].set(2, fmt.Sprint(i), strings.Repeat("x", 900))
+	}
+	if w.sites[0].ship(0).current[2] {
+		t.Error("the tap has taken more than its limit")
+	}
 	w.shipAll()
 	w.sites[0].wantRestored(2)
+}
+
+func TestTheLargestWordFileMakesNoHole(t *testing.T) {
+	w := newWorld(t, time.Hour, 12<<20)
+	w.shipAll()
+	s := w.sites[0]
+	s.set(2, "before", "an edit")
+	s.set(2, "file", strings.Repeat("x", 32<<20))
+	s.set(2, "after", "an edit")
+	if !s.ship(0).current[2] {
+		t.Error("the shard needs a new base")
+	}
+	s.wantRestored(2)
 }

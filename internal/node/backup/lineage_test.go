@@ -18,7 +18,9 @@ import (
 // copyOf is a cluster, real or not, or those of its sites that ship.
 type copyOf []*site
 
-func (w *world) restoreID() string { return fmt.Sprintf("t%012xRANDOM", w.now.Load()) }
+func restoreIDAt(at time.Time) string { return fmt.Sprintf("t%012xRANDOM", at.UnixMilli()) }
+
+func (w *world) restoreID() string { return restoreIDAt(timeOf(w.now.Load())) }
 
 func (w *world) newCopy(restore string, sites int) (c copyOf) {
 	for _, name := range []string{"a", "b", "c"}[:sites] {

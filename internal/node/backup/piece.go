@@ -46,14 +46,22 @@ func erasedName(run string, n uint64) string { return segmentName(run, n) + ".er
 
 // header comes before a segment's commits.
 type header struct {
-	Site     string
-	At       int64
-	Format   wire.Format
+	Site   string
+	At     int64
+	Format wire.Format
+	// Raised is there if the format was raised within the segment.
+	Raised   raised `json:",omitzero"`
 	Previous []byte
 	Rows     []rowsNote
 	Erased   []byte // that piece's hash, if there is one
 	Shipped  Parts  // have all their commits here
 	Whole    Parts  // can be restored to this instant
+}
+
+// raised says that the commits before a time are of an earlier format.
+type raised struct {
+	From wire.Format
+	At   int64
 }
 
 type rowsNote struct {
@@ -63,8 +71,9 @@ type rowsNote struct {
 }
 
 type object struct {
-	name    string
-	content []byte
+	name       string
+	content    []byte
+	overwrites bool // Its name is one of release 0.4's.
 }
 
 func hashOf(content []byte) []byte {
@@ -101,7 +110,7 @@ func (p *packer) pack(name string, fill func(write func([]byte))) (object, error
 	write(start)
 	fill(write)
 	err = errors.Join(err, p.zstd.Close(), plain.Close())
-	return object{name, bytes.Clone(out.Bytes())}, err // without the buffer's spare room, since it may wait for long
+	return object{name: name, content: bytes.Clone(out.Bytes())}, err // without the buffer's spare room, since it may wait for long
 }
 
 var unpacker = sync.OnceValues(func() (*zstd.Decoder, error) {
@@ -167,7 +176,7 @@ func decompress(from io.Reader) ([]byte, error) {
 
 func encodeRecord(name string, value any) object {
 	content, _ := json.Marshal(value)
-	return object{name, fmt.Appendf(content, "\n%d %x\n", layout, hashOf(append([]byte(name), content...)))}
+	return object{name: name, content: fmt.Appendf(content, "\n%d %x\n", layout, hashOf(append([]byte(name), content...)))}
 }
 
 func readRecord(ctx context.Context, from objects.Store, name string, value any) error {

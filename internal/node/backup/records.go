@@ -38,7 +38,13 @@ func encodeRecords(format wire.Format, name, oldName string, value any) []object
 	if format.Has(wire.BackupsWrittenOnce) {
 		return []object{encodeRecord(name, value)}
 	}
-	return []object{encodeRecord(name, value), encodeRecord(oldName, value)}
+	return []object{encodeRecord(name, value), encodeOldRecord(oldName, value)}
+}
+
+func encodeOldRecord(name string, value any) object {
+	o := encodeRecord(name, value)
+	o.overwrites = true
+	return o
 }
 
 var numbers = regexp.MustCompile(`^(-\d+)+$`)
@@ -106,6 +112,9 @@ func putAll(ctx context.Context, to objects.Store, all []object) error {
 }
 
 func put(ctx context.Context, to objects.Store, o object) error {
+	if o.overwrites {
+		ctx = objects.Overwriting(ctx)
+	}
 	if err := to.Put(ctx, o.name, o.content); err != nil {
 		return fmt.Errorf("write %s: %w", o.name, err)
 	}

@@ -112,6 +112,9 @@ func (r Reader) replay(ctx context.Context, chosen []located, at int64, to Disk)
 		if err := s.replay(at, &out, func(p Part) bool { return of[p].Base.Segment < s.number && s.number <= of[p].To.Segment }); err != nil {
 			return damaged(segmentName(run.name, s.number), "%w", err)
 		}
+		if at < s.Raised.At {
+			s.Format = s.Raised.From
+		}
 		if err := out.after(s); err != nil {
 			return err
 		}

@@ -24,6 +24,7 @@ type Tap struct {
 	running func() time.Duration // which no step of the clock changes
 	limit   int
 	bytes   atomic.Int64
+	large   atomic.Int64 // the bytes of the batches that have room of their own
 	filling chan struct{}
 
 	mu     sync.Mutex
@@ -35,6 +36,7 @@ type Tap struct {
 type taken struct {
 	commits []commit
 	holes   Parts
+	raised  raised
 	at      int64 // of the cut
 }
 
@@ -43,7 +45,7 @@ type commit struct {
 	ops []byte
 }
 
-// NewTap must be called before the disk's first commit. It keeps up to so many bytes, and its Shipper as many again.
+// NewTap must be called before the disk's first commit. It keeps up to so many bytes and one large file, and its Shipper as many again.
 func NewTap(disk Followed, limit int) *Tap {
 	began := time.Now()
 	t := &Tap{disk: disk, now: time.Now, running: func() time.Duration { return time.Since(began) }, limit: limit, filling: make(chan struct{}, 1)}
@@ -51,28 +53,34 @@ func NewTap(disk Followed, limit int) *Tap {
 	return t
 }
 
+// roomForLarge is beyond the limit, and fits the largest Word file. Every site commits that at once, so to drop it would make a hole at all three.
+const roomForLarge = 36 << 20
+
 // observe copies the batch before it takes its place among the commits, so that a large one holds up no other.
 func (t *Tap) observe(batch kv.Batch) (inOrder func()) {
 	size := 0
 	for _, op := range batch {
 		size += len(op.Key) + len(op.Value) + 12
 	}
-	if int(t.bytes.Load())+size > t.limit {
+	used := &t.bytes
+	if size > t.limit/4 && t.large.Load()+int64(size) <= roomForLarge {
+		used = &t.large
+	} else if int(t.bytes.Load())+size > t.limit {
 		return func() { t.drop(batch) }
 	}
 	ops := make(wire.Writer, 0, size)
 	for _, op := range batch {
 		addOp(&ops, op)
 	}
-	return func() { t.keep(ops) }
+	return func() { t.keep(ops, used) }
 }
 
-func (t *Tap) keep(ops []byte) {
+func (t *Tap) keep(ops []byte, used *atomic.Int64) {
 	const overhead = 64
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.open.commits = append(t.open.commits, commit{t.stamp(), ops})
-	if t.bytes.Add(int64(cap(ops)+overhead)) > int64(t.limit/4) {
+	if used.Add(int64(cap(ops)+overhead)) > int64(t.limit/4) {
 		signal(t.filling)
 	}
 }
@@ -82,6 +90,18 @@ func (t *Tap) drop(batch kv.Batch) {
 	defer t.mu.Unlock()
 	for _, op := range batch {
 		split(op, func(p Part, _ kv.Op) { t.open.holes[p] = true })
+	}
+}
+
+// NoteRaising is called just before a later format is turned on. The Tap may be nil.
+func (t *Tap) NoteRaising(from wire.Format) {
+	if t == nil {
+		return
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.open.raised.At == 0 {
+		t.open.raised = raised{from, t.stamp()}
 	}
 }
 
@@ -115,6 +135,7 @@ func (t *Tap) cut() (got taken, view kv.View, number uint64) {
 		got, t.open = t.open, taken{}
 		got.at = t.stamp()
 		t.bytes.Store(0)
+		t.large.Store(0)
 	})
 	return got, view, number
 }

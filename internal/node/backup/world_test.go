@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -104,6 +105,7 @@ type site struct {
 	cutOffAt  int64        // when it last heard another site, or 0 if it still does
 	pace      *pace
 	choice    choice
+	format    wire.Format
 	standing  Standing
 }
 
@@ -146,7 +148,7 @@ func (s *site) open() {
 	s.cutter, s.source = nil, Source{
 		Tap: tap, Site: s.name, Node: s.name, Hosted: EveryPart, Full: func() Parts { return s.full },
 		LastRestore: func() (string, bool) { return s.restored, true },
-		Cluster:     func() uint64 { return testCluster }, Format: func() wire.Format { return wire.NewestFormat }, Alone: s.alone,
+		Cluster:     func() uint64 { return testCluster }, Format: func() wire.Format { return cmp.Or(s.format, wire.NewestFormat) }, Alone: s.alone,
 		Standing: func(mesh.Shard) Standing { return s.standing },
 	}
 }
@@ -212,9 +214,14 @@ func contentOf(t testing.TB, disk kv.Reader, p Part) string {
 	return all.String()
 }
 
-type blankDisk struct{ *kvtest.Disk }
+type blankDisk struct {
+	*kvtest.Disk
+	format wire.Format
+}
 
-func (blankDisk) RaiseFormat(wire.Format) error { return nil }
+func newBlankDisk() *blankDisk { return &blankDisk{Disk: kvtest.NewDisk()} }
+
+func (d *blankDisk) RaiseFormat(to wire.Format) error { d.format = to; return nil }
 
 func (w *world) restore(site string, at time.Time, lineages ...string) (*Plan, kv.Disk, error) {
 	c, err := Load(w.Context(), w.store, 0)
@@ -228,7 +235,7 @@ func (w *world) restore(site string, at time.Time, lineages ...string) (*Plan, k
 	if err != nil {
 		return nil, nil, err
 	}
-	disk := blankDisk{kvtest.NewDisk()}
+	disk := newBlankDisk()
 	return plan, disk, w.reader.Restore(w.Context(), plan, disk)
 }
 

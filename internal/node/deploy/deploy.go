@@ -22,6 +22,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/BurntSushi/toml"
+
 	"quillmesh.dev/quillmesh/internal/durable"
 	"quillmesh.dev/quillmesh/internal/identity/auth"
 	"quillmesh.dev/quillmesh/internal/node/cluster"
@@ -105,7 +107,11 @@ func Complete(dir string, renew bool) (enrolled []cluster.Node, err error) {
 			}
 			enrolled = append(enrolled, n)
 		}
-		err := durable.WriteFile(filepath.Join(home, ClusterFile), content, 0o644)
+		own := content
+		if renew && c.Backup == nil {
+			own = append(slices.Clip(content), backupSectionOf(filepath.Join(home, ClusterFile))...)
+		}
+		err := durable.WriteFile(filepath.Join(home, ClusterFile), own, 0o644)
 		if err == nil && revoked != nil {
 			err = durable.WriteFile(filepath.Join(home, auth.RevokedFile), revoked, 0o644)
 		}
@@ -117,6 +123,16 @@ func Complete(dir string, renew bool) (enrolled []cluster.Node, err error) {
 		}
 	}
 	return enrolled, nil
+}
+
+// backupSectionOf gives what was added to only a node's own cluster file, so that new certificates do not end its backups.
+func backupSectionOf(path string) []byte {
+	c, err := cluster.Load(path)
+	if err != nil || c.Backup == nil {
+		return nil
+	}
+	section, _ := toml.Marshal(map[string]any{"backup": c.Backup}) // It has just been read.
+	return append([]byte("\n"), section...)
 }
 
 // signOnKeyIn makes the key if the cluster needs one and has none.

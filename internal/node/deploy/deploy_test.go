@@ -130,3 +130,15 @@ func FuzzParseNode(f *testing.F) {
 		}
 	})
 }
+
+func TestNewCertificatesLeaveANodesBackupsOn(t *testing.T) {
+	dir, c := found(t)
+	file := filepath.Join(NodeDir(dir, c.Nodes[0]), ClusterFile)
+	if err := os.WriteFile(file, append(must(os.ReadFile(file)), "[backup]\nto = '/backups'\nkeys = ['backup.pub']\n"...), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	must(Complete(dir, true))
+	if got := must(cluster.Load(file)).Backup; got == nil || got.To != "/backups" || len(got.Keys) != 1 {
+		t.Errorf("its backups are set to %+v", got)
+	}
+}

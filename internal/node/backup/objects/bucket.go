@@ -15,6 +15,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -31,8 +32,11 @@ const accessVariable, secretVariable = "QUILLMESH_BACKUP_ACCESS_KEY", "QUILLMESH
 func KeysFromEnvironment() Keys { return Keys{os.Getenv(accessVariable), os.Getenv(secretVariable)} }
 
 type bucket struct {
-	client       *minio.Client
-	name, prefix string
+	// usual keeps its connections, and afresh makes a new one for each request.
+	usual, afresh *minio.Client
+	closeIdle     func()
+	hasAnswered   atomic.Bool
+	name, prefix  string
 }
 
 func openBucket(place string, keys Keys) (Store, error) {
@@ -47,19 +51,28 @@ func openBucket(place string, keys Keys) (Store, error) {
 	if keys.Access == "" || keys.Secret == "" {
 		return nil, fmt.Errorf("a bucket needs its keys, in $%s and $%s", accessVariable, secretVariable)
 	}
+	kept, single := newTransport(), newTransport()
+	single.DisableKeepAlives = true
+	b := &bucket{closeIdle: kept.CloseIdleConnections, name: name, prefix: prefix}
+	if b.usual, err = newClient(u, keys, kept); err == nil {
+		b.afresh, err = newClient(u, keys, single)
+	}
+	return b, err
+}
+
+func newClient(u *url.URL, keys Keys, transport http.RoundTripper) (*minio.Client, error) {
 	client, err := minio.New(u.Host, &minio.Options{
 		Creds:        credentials.NewStaticV4(keys.Access, keys.Secret, ""),
 		Secure:       u.Scheme == "https",
 		Region:       cmp.Or(u.Query().Get("region"), s3utils.GetRegionFromURL(*u), "us-east-1"),
 		BucketLookup: minio.BucketLookupPath,
-		Transport:    onlyTo{u.Hostname(), ownNotFound{newTransport()}},
+		Transport:    onlyTo{u.Hostname(), ownNotFound{transport}},
 		MaxRetries:   3,
 	})
-	if err != nil {
-		return nil, err
+	if err == nil {
+		client.SetS3EnableDualstack(false) // It would change the endpoint's name.
 	}
-	client.SetS3EnableDualstack(false) // It would change the endpoint's name.
-	return &bucket{client, name, prefix}, nil
+	return client, err
 }
 
 // newTransport uses no proxy.
@@ -107,56 +120,56 @@ func (o ownNotFound) RoundTrip(r *http.Request) (*http.Response, error) {
 	return answer, nil
 }
 
-// requestWithin ends a request that has stalled half way.
-const requestWithin = 5 * time.Minute
-
 func (b *bucket) key(name string) string { return path.Join(b.prefix, name) }
 
 func (b *bucket) Put(ctx context.Context, name string, content []byte) error {
-	ctx, cancel := context.WithTimeout(ctx, requestWithin)
-	defer cancel()
-	_, err := b.client.PutObject(ctx, b.name, b.key(name), bytes.NewReader(content), int64(len(content)),
-		minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, DisableContentSha256: true})
+	const slowLine = 1 << 20 // bytes a second
+	_, err := race(ctx, b, secondAfter+time.Duration(len(content))*time.Second/slowLine, func(ctx context.Context, client *minio.Client) (minio.UploadInfo, error) {
+		return client.PutObject(ctx, b.name, b.key(name), bytes.NewReader(content), int64(len(content)),
+			minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, DisableContentSha256: true})
+	})
 	return err
 }
 
 func (b *bucket) Get(ctx context.Context, name string) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestWithin)
-	defer cancel()
-	body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.key(name), minio.GetObjectOptions{})
-	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+	content, err := read(ctx, b, func(ctx context.Context, client *minio.Client) ([]byte, error) {
+		body, _, _, err := minio.Core{Client: client}.GetObject(ctx, b.name, b.key(name), minio.GetObjectOptions{})
+		if err != nil {
+			return nil, err
+		}
+		defer body.Close()
+		beganToAnswer(ctx)
+		return io.ReadAll(io.LimitReader(body, Largest+1))
+	})
+	switch {
+	case minio.ToErrorResponse(err).Code == minio.NoSuchKey:
 		return nil, ErrMissing
-	} else if err != nil {
-		return nil, err
-	}
-	defer body.Close()
-	content, err := io.ReadAll(io.LimitReader(body, Largest+1))
-	if len(content) > Largest {
+	case len(content) > Largest:
 		return nil, errTooLarge
 	}
 	return content, err
 }
 
-func (b *bucket) List(ctx context.Context, folder string) (names []string, err error) {
-	ctx, cancel := context.WithTimeout(ctx, requestWithin)
-	defer cancel()
+func (b *bucket) List(ctx context.Context, folder string) ([]string, error) {
 	prefix := strings.TrimPrefix(b.key(folder)+"/", "/")
-	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: prefix}) {
-		if object.Err != nil {
-			return nil, object.Err
+	return read(ctx, b, func(ctx context.Context, client *minio.Client) (names []string, err error) {
+		for object := range client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: prefix}) {
+			if object.Err != nil {
+				return nil, object.Err
+			}
+			if name := strings.TrimSuffix(strings.TrimPrefix(object.Key, prefix), "/"); name != "" {
+				names = append(names, name)
+			}
 		}
-		if name := strings.TrimSuffix(strings.TrimPrefix(object.Key, prefix), "/"); name != "" {
-			names = append(names, name)
-		}
-	}
-	slices.Sort(names)
-	return names, ctx.Err() // The library ends a list without a word when its context does.
+		slices.Sort(names)
+		return names, ctx.Err() // The library ends a list without a word when its context does.
+	})
 }
 
 func (b *bucket) Delete(ctx context.Context, name string) error {
-	ctx, cancel := context.WithTimeout(ctx, requestWithin)
-	defer cancel()
-	err := b.client.RemoveObject(ctx, b.name, b.key(name), minio.RemoveObjectOptions{})
+	_, err := race(ctx, b, secondAfter, func(ctx context.Context, client *minio.Client) (struct{}, error) {
+		return struct{}{}, client.RemoveObject(ctx, b.name, b.key(name), minio.RemoveObjectOptions{})
+	})
 	if minio.ToErrorResponse(err).Code == minio.NoSuchKey { // Google's storage answers so.
 		return nil
 	}

@@ -34,8 +34,16 @@ func (f folder) Put(_ context.Context, name string, content []byte) error {
 	if spare := spareOf(disk.TotalBytes); disk.AvailBytes < spare+uint64(len(content)) && !strings.HasPrefix(name, HorizonPrefix) {
 		return fmt.Errorf("the folder %s is full: it has %d bytes free, and backups leave %d", string(f), disk.AvailBytes, spare)
 	}
+	top, err := os.Stat(string(f))
+	if err == nil {
+		err = f.makeFolder(path.Dir(name), top.Mode()&(fs.ModePerm|fs.ModeSetgid))
+	}
+	if err != nil {
+		return err
+	}
 	next := f.path(name) + ".new-" + rand.Text() // Several nodes may write one object at once.
 	if err = durable.WriteFile(next, content, 0o600); err == nil {
+		_ = os.Chmod(next, top.Mode()&0o044|0o600) // Not every file system has modes.
 		err = os.Rename(next, f.path(name))
 	}
 	if err != nil {
@@ -43,6 +51,23 @@ func (f folder) Put(_ context.Context, name string, content []byte) error {
 		return err
 	}
 	durable.SyncFolder(filepath.Dir(next))
+	return nil
+}
+
+// makeFolder gives new folders the store's own mode, whatever the process's mask. Every node reads and deletes every run,
+// and its account may have another number at each machine.
+func (f folder) makeFolder(name string, mode fs.FileMode) error {
+	if _, err := os.Stat(f.path(name)); name == "." || !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := f.makeFolder(path.Dir(name), mode); err != nil {
+		return err
+	}
+	if err := os.Mkdir(f.path(name), mode); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	_ = os.Chmod(f.path(name), mode|0o700)
+	durable.SyncFolder(f.path(path.Dir(name)))
 	return nil
 }
 

@@ -22,6 +22,9 @@ func TestAFolderLeavesRoomOnItsDisk(t *testing.T) {
 	if err := f.Put(t.Context(), "large", make([]byte, 11)); err == nil || !strings.Contains(err.Error(), "is full") {
 		t.Errorf("got %v", err)
 	}
+	if err := f.Put(t.Context(), HorizonPrefix+"1", make([]byte, 11)); err != nil {
+		t.Errorf("nothing can expire: %v", err)
+	}
 }
 
 func TestABucketTalksOnlyToItsEndpoint(t *testing.T) {

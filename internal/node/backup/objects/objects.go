@@ -21,6 +21,7 @@ var errTooLarge = errors.New("it is larger than anything that a node writes")
 // Store is safe for concurrent use. Names are paths with slashes.
 type Store interface {
 	// Put returns once the object is durable. Readers get the old content or the new, whole.
+	// A copy of the request may still land afterwards.
 	Put(ctx context.Context, name string, content []byte) error
 	Get(ctx context.Context, name string) ([]byte, error)
 	// List gives the objects and folders that lie directly in a folder, in order, without the folder's name. The top one is "".

@@ -1,0 +1,148 @@
+package backup
+
+import (
+	"errors"
+	"io"
+	"log"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"filippo.io/age"
+)
+
+// stage plays one story on a firm that has shipped a document.
+func stage(t *testing.T, story func(a *audit, doc event)) {
+	defer log.SetOutput(log.Writer())
+	log.SetOutput(io.Discard)
+	_, err := unpacker() // Its channels must belong to no bubble.
+	must(t, err)
+	synctest.Test(t, func(t *testing.T) {
+		a := &audit{firm: newFirm(t, 0, time.Hour), Rand: rand.New(rand.NewPCG(0, 0))}
+		a.acknowledge(docParts[0], "")
+		a.sleep(10 * time.Second)
+		story(a, a.now().events[0])
+	})
+}
+
+func (a *audit) hasWords(doc event, at time.Time, undone Undone) (bool, error) {
+	synctest.Wait()
+	c, err := Load(a.Context(), a.store.tree, 0)
+	must(a, err)
+	plan, err := c.Plan("c", at, EveryPart())
+	must(a, err)
+	plan.Undone = undone
+	disk := newBlankDisk()
+	err = Reader{a.store.tree, []age.Identity{noKey{}}}.Restore(a.Context(), plan, disk)
+	words, _ := disk.Get(wordsOf(doc.id))
+	return words != nil, err
+}
+
+func TestAnErasureThatWasUndoneCountsOnlyIfAPersonSaysSo(t *testing.T) {
+	for way, undo := range map[string]func(a *audit){
+		"an override":      func(a *audit) { a.wipe(a.nodes[0], a.nodes[1]); a.fork(1, 1, "") },
+		"a restore":        func(a *audit) { a.wipe(a.nodes...); a.fork(1, 1, restoreIDAt(time.Now())) },
+		"directories back": func(a *audit) { a.wipe(a.nodes...); a.fork(1, 1, "") },
+	} {
+		t.Run(way, func(t *testing.T) {
+			stage(t, func(a *audit, doc event) {
+				before := time.Now()
+				a.cutOff(a.nodes[2])
+				a.sleep(time.Second)
+				a.acknowledge(doc.part, doc.id)
+				a.sleep(5 * time.Second)
+				if has, err := a.hasWords(doc, before, Ask); has || err != nil {
+					a.Fatalf("an erasure that stands gives %v, %v", has, err)
+				}
+				undo(a)
+				a.heal()
+				a.sleep(10 * time.Second)
+				if has, err := a.hasWords(doc, time.Time{}, Ask); !has || err != nil {
+					a.Errorf("the latest time gives %v, %v", has, err)
+				}
+				if _, err := a.hasWords(doc, before, Ask); !errors.Is(err, ErrUndone) || !strings.Contains(err.Error(), doc.id) {
+					a.Errorf("the time before the erasure gives %v", err)
+				}
+				for _, choice := range []Undone{Keep, Erase} {
+					if has, err := a.hasWords(doc, before, choice); has != (choice == Keep) || err != nil {
+						a.Errorf("%s gives %v, %v", choice, has, err)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestACutOffNodesCopyDoesNotPassForItsSitesLatest(t *testing.T) {
+	stage(t, func(a *audit, _ event) {
+		a.cutOff(a.nodes[0])
+		a.sleep(2 * time.Second)
+		a.with(func() { a.nodes[3].hosts = true })
+		a.cutOff(a.nodes[2])
+		a.work(10 * time.Second)
+		a.crash(a.nodes[1], a.nodes[3])
+		a.sleep(10 * time.Second)
+		a.judge()
+	})
+}
+
+func TestARestoreCrossesAnOverrideOnlyOnceTwoSitesHaveShippedSince(t *testing.T) {
+	stage(t, func(a *audit, doc event) {
+		a.cutOff(a.nodes[2])
+		a.acknowledge(doc.part, "")
+		a.sleep(5 * time.Second)
+		a.wipe(a.nodes[0], a.nodes[1], a.nodes[3])
+		a.fork(1, 1, "")
+		a.with(func() { a.nodes[2].cutOffAt = time.Time{} })
+		a.config.Store = newTree() // The new machine ships elsewhere.
+		a.start(a.nodes[1])
+		a.work(10 * time.Second)
+		if reach, err := a.restoreAndCompare(time.Time{}); err != nil || reach.After(a.now().since) {
+			a.Errorf("with one site's copy it gives %v, %v", reach, err)
+		}
+		a.config.Store = a.store
+		a.crash(a.nodes[1])
+		a.start(a.nodes[1])
+		a.work(10 * time.Second)
+		if reach, err := a.restoreAndCompare(time.Time{}); err != nil || reach.Before(a.now().since) {
+			a.Errorf("with two it gives %v, %v", reach, err)
+		}
+	})
+}
+
+func TestTheAgeIsThatOfWhatTheStoreRestores(t *testing.T) {
+	stage(t, func(a *audit, _ event) {
+		a.crash(a.nodes[1])
+		a.config.Store = newTree()
+		a.start(a.nodes[1])
+		a.crash(a.nodes[2])
+		a.start(a.nodes[2])
+		a.crash(a.nodes[0], a.nodes[3])
+		a.config.Store = a.store
+		a.start(a.nodes[0])
+		if a.work(time.Minute); a.nodes[0].shipper.Age() < time.Minute {
+			a.Errorf("a site that ships alone to its store has the age %v", a.nodes[0].shipper.Age())
+		}
+	})
+}
+
+func TestANodeThatReturnsAfterAStandInIsNoTwin(t *testing.T) {
+	stage(t, func(a *audit, _ event) {
+		for _, m := range a.nodes[1:3] {
+			a.stop(m)
+			own := *m
+			a.wipe(m)
+			a.start(m)
+			a.work(10 * time.Second)
+			a.stop(m)
+			a.with(func() { *m = own })
+			a.start(m)
+			a.work(10 * time.Second)
+		}
+		if _, err := a.restoreAndCompare(time.Time{}); err != nil {
+			a.Error(err)
+		}
+	})
+}
