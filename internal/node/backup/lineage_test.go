@@ -18,7 +18,9 @@ import (
 // copyOf is a cluster, real or not, or those of its sites that ship.
 type copyOf []*site
 
-func (w *world) restoreID() string { return fmt.Sprintf("t%012xRANDOM", w.now.Load()) }
+func restoreIDAt(at time.Time) string { return fmt.Sprintf("t%012xRANDOM", at.UnixMilli()) }
+
+func (w *world) restoreID() string { return restoreIDAt(timeOf(w.now.Load())) }
 
 func (w *world) newCopy(restore string, sites int) (c copyOf) {
 	for _, name := range []string{"a", "b", "c"}[:sites] {
@@ -124,6 +126,11 @@ func TestARestoreTakesNothingOfADrillAndAsksOnlyAfterOne(t *testing.T) {
 				for _, s := range real {
 					s.choice = made
 				}
+				for doc := range erased {
+					if isErased(disk, doc) { // The restored disks have their tombstones.
+						real.erases(doc)
+					}
+				}
 			}
 		})
 	}
@@ -150,6 +157,7 @@ func TestALaterLineageHasTheEarlierOnlyUpToItsRestore(t *testing.T) {
 	old.says("past")
 	past := timeOf(w.now.Load())
 	real := w.newCopy(w.restoreID(), 3)
+	real.erases("before") // Its disks were restored with that tombstone.
 	w.pass(time.Second)
 	old.erases("after")
 	old.says("unstopped")
@@ -237,7 +245,7 @@ func TestADrillThatOutlivesItsOriginalDoesNotExpireIt(t *testing.T) {
 	copyOf(w.sites).says("real")
 	for range 4 {
 		drill.says("drill")
-		if _, err := tend(t.Context(), w.config, drill[0].cutter.run, drill[0].source.Tap, drill[0].pace); err != errMayBeADrill {
+		if _, err := tend(t.Context(), w.config, drill[0].source, drill[0].cutter.run, drill[0].pace); err != errMayBeADrill {
 			t.Errorf("its expiry gives %v", err)
 		}
 		w.pass(time.Hour)
