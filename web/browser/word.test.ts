@@ -365,7 +365,7 @@ function testIn(engine: "Chromium" | "Firefox"): void {
       for (; presses < 50 && !(await page.evaluate(() => document.activeElement!.matches(".ProseMirror"))); presses++)
         await page.keyboard.press("Tab");
       assert.ok(presses < 50);
-      await page.keyboard.press("Tab");
+      for (const key of ["Escape", "Tab"]) await page.keyboard.press(key);
       assert.ok(await page.evaluate(() => !!document.activeElement!.closest(".panels")));
     });
   });

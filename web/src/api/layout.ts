@@ -85,6 +85,8 @@ export interface Structure {
   length: number;
   /** False if the whole document is plain text. */
   structured: boolean;
+  /** It is plain text now, but any edit may bring its structure back. */
+  had_structure?: boolean;
   next?: number;
   paragraphs: Paragraph[] | null;
   tables?: Record<string, Table>;

@@ -100,6 +100,8 @@ export type NamedVersion = rest.Dated;
 export type Redline = Omit<rest.RedlineAnswer, "stale">;
 
 export interface Me extends Omit<rest.MeAnswer, "docs"> {
+  /** The names, and the prefixes that end in *, that the role covers. */
+  docs?: string[];
   role: "reader" | "editor" | "agent" | "administrator";
 }
 

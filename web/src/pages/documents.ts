@@ -181,7 +181,7 @@ function creator(visit: Visit): HTMLElement {
       const { client, me } = visit;
       const start = await askForStart(client, "Create");
       if (start === undefined) return;
-      const name = await freeName(visit, nameFor(start, input.value));
+      const name = await freeName(visit, nameFor(start, input.value, me.docs));
       await client.create(name);
       await client.setTitle(name, toTitle(input.value), me.secure ? undefined : displayName(me));
       await goTo(`/d/${name}`);

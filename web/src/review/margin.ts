@@ -18,7 +18,8 @@ export interface Note {
 
 /** The cards beside the text. Each stands level with its words if there is room, and the active one always does. */
 export class Margin {
-  readonly dom = h("aside", { class: "margin", hidden: true, tabindex: -1, "aria-label": "Suggestions and comments" });
+  /** It is the first stop behind the text, so that no one key leads from writing to a button that decides. */
+  readonly dom = h("aside", { class: "margin", hidden: true, tabindex: 0, "aria-label": "Suggestions and comments" });
 
   private cards = new Map<string, { content: string; dom: HTMLElement }>();
 

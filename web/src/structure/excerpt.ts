@@ -36,7 +36,7 @@ const mostSpread = 10_000;
  * it follows roughly, until the cluster's next answer replaces it.
  */
 export class StructureExcerpt {
-  /** Whether the document, anywhere, is more than plain text. */
+  /** Whether the document has ever been more than plain text. The stream tells of its first structure, but not of any that comes back. */
   structured = false;
   fields: Field[] = [];
   tables = new Map<string, Table>();
@@ -59,7 +59,7 @@ export class StructureExcerpt {
     paragraphs.forEach(({ label, format = {}, cells = [] }, i) => Object.assign(characters[ends[i]].mark!, { label, format, cells }));
     for (const { objects } of drawn.size > 0 ? characters : [])
       for (const object of objects ?? []) Object.assign(object, { label: drawn.get(object.id)?.label, text: drawn.get(object.id)?.text });
-    return Object.assign(this, { structured: pages[0].structured, start, characters });
+    return Object.assign(this, { structured: pages[0].structured || !!pages[0].had_structure, start, characters });
   }
 
   /** Takes in the fields and the tables of the same answer. `position` converts its offsets. */

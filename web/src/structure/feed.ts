@@ -241,7 +241,7 @@ export class StructureFeed {
     replay(excerpt, unsent.changes.toReversed(), unsent.statements);
     for (const happening of question.since) happening(excerpt);
     if (position) excerpt.loadExtents(pages, position, (offset) => this.behindUnsaved(position, offset));
-    excerpt.structured ||= this.excerpt.structured && !sync.settled;
+    excerpt.structured ||= this.excerpt.structured;
     this.excerpt = excerpt;
     ended();
     this.view.redraw();

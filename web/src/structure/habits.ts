@@ -14,7 +14,6 @@ export function addWordHabits({ view }: EditorContext, structured: Structured, f
   const line = () => view.text.lineAt(view.selection.from);
   const startsClause = () => cursor() === line().from && formatter.paragraph.label !== "";
   const unnumber = () => formatter.setParagraph({ list: "none", level: null, indent: null, first_line: null });
-  // Anywhere else Tab leaves the text, as it must for whoever has no mouse.
   const tab = (step: 1 | -1) => () => startsClause() && !formatter.paragraph.inTable && formatter.indent(step);
 
   function removeNote(): boolean {

@@ -124,7 +124,7 @@ async function addDocument(visit: Visit, start: string, file: File): Promise<Out
 /** A file never replaces a document. If its name is taken, it gets a number, and so does its title. */
 async function importFile(visit: Visit, start: string, file: File): Promise<{ doc: string; title: string }> {
   const words = file.name.replace(/\.docx$/i, "");
-  const base = nameFor(start, words);
+  const base = nameFor(start, words, visit.me.docs);
   for (let n = 1; n <= mostNamesakes; n++) {
     const [doc, title] = n === 1 ? [base, words] : [`${base}-${n}`, `${words} (${n})`];
     if (await importAs(visit, doc, file)) return { doc, title: toTitle(title) };

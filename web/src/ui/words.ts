@@ -43,8 +43,16 @@ export function slug(title: string): string {
     .slice(0, 128);
 }
 
-/** A new document's name, with room left for a number. `start` is kept whole, since it names the matter. */
-export const nameFor = (start: string, title: string) => start + (slug(title) || "document").slice(0, Math.max(120 - start.length, 1));
+/**
+ * A new document's name, with room left for a number. `start` is kept whole, since it names the matter. So would a dot in a title
+ * that has no `start`. That stays only for someone whose `scope` lets them add no document under another name.
+ */
+export function nameFor(start: string, title: string, scope?: string[]): string {
+  const words = (slug(title) || "document").slice(0, Math.max(120 - start.length, 1));
+  const undotted = words.replaceAll(".", "-");
+  const covers = (name: string) => scope?.some((docs) => (docs.endsWith("*") ? name.startsWith(docs.slice(0, -1)) : name === docs));
+  return start || (covers(words) && !covers(undotted)) ? start + words : undotted;
+}
 
 const hues = [25, 70, 130, 165, 200, 245, 345];
 

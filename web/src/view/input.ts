@@ -3,7 +3,7 @@
 // checks spelling as it does so.
 
 import { keydownHandler } from "prosemirror-keymap";
-import { goToNextCell } from "prosemirror-tables";
+import { goToNextCell, isInTable } from "prosemirror-tables";
 import type { EditorProps, EditorView } from "prosemirror-view";
 import type { Change } from "../sync/change";
 import type { FlatText } from "../sync/flat-text";
@@ -48,8 +48,16 @@ export function keyHandler(keys: Keys): (view: EditorView, event: KeyboardEvent)
   return keydownHandler(Object.fromEntries(Object.entries(keys).map(([name, run]) => [name, () => run() !== false])));
 }
 
-/** From the last cell, Tab leaves the text. */
-export const tableKeys = keydownHandler({ Tab: goToNextCell(1), "Shift-Tab": goToNextCell(-1) });
+/** Tab goes to the next cell, or writes a tab. It never leaves a text that can be edited, or the next keys would press whatever it reached. */
+export const tabKeys = (view: Input) =>
+  keydownHandler({
+    Tab: (state, dispatch, drawn) => {
+      if (isInTable(state)) return goToNextCell(1)(state, dispatch) || drawn!.editable;
+      if (drawn!.editable && view.selection.from === view.selection.to) view.replaceSelection("\t");
+      return drawn!.editable;
+    },
+    "Shift-Tab": (state, dispatch, drawn) => goToNextCell(-1)(state, dispatch) || drawn!.editable,
+  });
 
 const breakLine = (view: Input) => void view.replaceSelection(lineEndAt(view.text, view.selection.from));
 

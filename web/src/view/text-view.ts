@@ -14,7 +14,7 @@ import { type Decoration, Decorations, type Decorator } from "./decorations";
 import { Drag } from "./drag";
 import { History, type Move, type Travel } from "./history";
 import type { Action } from "./history-pieces";
-import { inputHandlers, keyHandler, type Keys, standardKeys, tableKeys } from "./input";
+import { inputHandlers, keyHandler, type Keys, standardKeys, tabKeys } from "./input";
 import { Keyboard, type Outcome, type Pressed } from "./keyboard";
 import type { Intent, Layout } from "./layout";
 import { type OtherStep, OtherSteps } from "./other-steps";
@@ -62,9 +62,11 @@ export class TextView {
   private decorations = new Decorations();
   private followers: Follower[] = [];
   private selectionListeners: (() => void)[] = [];
-  private keyHandlers = [tableKeys, keyHandler(standardKeys(this)), keyHandler(keysPastWidgets(() => this.canvas.view))];
+  private keyHandlers = [tabKeys(this), keyHandler(standardKeys(this)), keyHandler(keysPastWidgets(() => this.canvas.view))];
   private selected: Selection = { anchor: 0, head: 0 };
   private isTripleClicked = false;
+  /** The last key was Escape, so Tab leaves the text, as it must for whoever has no mouse. */
+  private mayLeave = false;
   private window = new TextWindow();
   private drawTimer?: ReturnType<typeof setTimeout>;
   private drag = new Drag();
@@ -105,6 +107,7 @@ export class TextView {
         keydown: (view, event) => this.keyDown(view, event),
         mousedown: (_, event) => {
           this.leaveComposition();
+          this.mayLeave = false;
           this.drag.press(event.shiftKey ? this.selected.anchor : undefined);
           this.clicks = event.detail;
           this.pointInto(event.shiftKey ? this.refusal : overlayAt(event));
@@ -459,7 +462,9 @@ export class TextView {
   private press(view: EditorView, event: KeyboardEvent): boolean {
     // ProseMirror takes any deletion in the page for this key, even that of a whole composition that is given up.
     if (this.composition && event.key === "Backspace" && !event.isTrusted) return false;
-    return this.keyHandlers.some((handle) => handle(view, event));
+    const leaves = this.mayLeave && event.key === "Tab";
+    if (event.key !== "Shift") this.mayLeave = event.key === "Escape";
+    return !leaves && this.keyHandlers.some((handle) => handle(view, event));
   }
 
   /** Takes what ProseMirror has seen the browser do: move the selection, insert at the cursor, or compose. */

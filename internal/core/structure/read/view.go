@@ -15,13 +15,17 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/text"
 )
 
+// StructuredKey names the register that says that an edit has stated more than comments.
+const StructuredKey = "structured"
+
 // View is some paragraphs as a client sees them. docs/structure.md describes it.
 type View struct {
-	Word       bool                      `json:"word" jsonschema:"the document came from a Word file"`
-	Structured bool                      `json:"structured" jsonschema:"false if the whole document is plain text"`
-	Paragraphs []ParagraphView           `json:"paragraphs"`
-	Tables     map[string]grid.TableView `json:"tables,omitempty"`
-	Next       int                       `json:"next,omitzero" jsonschema:"the from of the next page; absent on the last"`
+	Word         bool                      `json:"word" jsonschema:"the document came from a Word file"`
+	Structured   bool                      `json:"structured" jsonschema:"false if the whole document is plain text"`
+	HadStructure bool                      `json:"had_structure,omitzero" jsonschema:"it is plain text now, but any edit may bring its structure back, and a watch does not flag that"`
+	Paragraphs   []ParagraphView           `json:"paragraphs"`
+	Tables       map[string]grid.TableView `json:"tables,omitempty"`
+	Next         int                       `json:"next,omitzero" jsonschema:"the from of the next page; absent on the last"`
 }
 
 // ParagraphView is one paragraph of a View.
@@ -86,6 +90,7 @@ func (d *Document) View(from, to, limit int) View {
 	first, wanted := d.IndexAt(from), d.IndexAt(to)
 	last := min(wanted, first+limit-1, d.IndexAt(all[first].From+ViewLength))
 	v := View{Word: d.Catalog.IsImported(), Structured: d.IsStructured(), Tables: map[string]grid.TableView{}}
+	v.HadStructure = !v.Structured && d.Sheet.Value(StructuredKey) != ""
 	if last < wanted {
 		v.Next = all[last+1].From
 	}

@@ -6,6 +6,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure/format11"
+	"quillmesh.dev/quillmesh/internal/core/structure/read"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -14,8 +15,8 @@ import (
 // A comment is a key of its characters' looks, but plain text with comments is still plain, and must stay as cheap to edit and to search.
 // Two registers tell so without a search. Neither is ever removed, so it does not matter in which order concurrent edits set them.
 const (
-	commentedKey  = "commented"  // A comment has given plain text its first values.
-	structuredKey = "structured" // An edit has stated more than comments.
+	commentedKey  = "commented" // A comment has given plain text its first values.
+	structuredKey = read.StructuredKey
 )
 
 func hasOnlyComments(s *sheet.Sheet) bool {
