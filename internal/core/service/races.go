@@ -25,8 +25,9 @@ const (
 	checkEvery = 20 * time.Millisecond
 	// Each check also looks at the head of every leaf. The next waits so many times as long, up to longestCheck.
 	restsPerPass = 40
-	// longestCheck ends a job between two races.
-	longestCheck = 250 * time.Millisecond
+	// longestCheck ends a job between two races. If that would leave over mostBehind, it lists without comparing, up to longestHurried.
+	longestCheck, longestHurried = 250 * time.Millisecond, 2 * time.Second
+	mostBehind                   = 5000
 	// leaveToDecider is well over the time that its list takes to come, and less than a read waits.
 	leaveToDecider = time.Second
 	// retryAfterFault spaces the checks of a text that cannot even be given a list. Its races stay open.
@@ -137,7 +138,7 @@ func checkIn(frozen *text.Frozen, races []document.Race, oldest mesh.Vector, res
 		check, began, through := race.NewCheck(frozen), resources.Stopwatch(), frozen.Version()
 		result.faults = document.Contain(func() error { check.Expect(races[0], oldest); return nil })
 		pass := resources.Stopwatch() - began
-		for _, r := range races {
+		for i, r := range races {
 			if !through.Includes(r.After()) {
 				break
 			}
@@ -152,7 +153,12 @@ func checkIn(frozen *text.Frozen, races []document.Race, oldest mesh.Vector, res
 			if !check.HasFound() {
 				result.ended = r.After()
 			}
-			if check.IsFull() || resources.Stopwatch()-began > pass+longestCheck {
+			switch took := resources.Stopwatch() - began - pass; {
+			case check.IsFull() || took > longestHurried:
+				through = r.After()
+			case took > longestCheck && len(races)-i > mostBehind:
+				check.Hurry()
+			case took > longestCheck:
 				through = r.After()
 			}
 		}

@@ -73,6 +73,25 @@ func TestAnEditWhosePlannerHasMergedTheFormattingIsNoRace(t *testing.T) {
 	}
 }
 
+// A formatting that is not wide is checked as ever, whoever had merged it.
+func TestAnAgentsCutOfWordsThatWereFormattedSinceItsBaseIsListed(t *testing.T) {
+	line := len(feeLine) - 1
+	for name, values := range map[string]*text.Values{
+		"bold words":    {Paints: []text.Paint{{From: 4, To: 18, Key: "bold", Value: "true", Reaches: true}}},
+		"a first style": {Paints: []text.Paint{{From: line, To: line + 1, Key: "#n1", Value: "1"}}, Writes: []text.Write{{Key: "p/n1/align", Value: "=center"}}},
+	} {
+		r := newRig(t, 1<<30)
+		r.setFontOfAll(2)
+		base := r.ask(&Read{Doc: "lease", Fresh: true}).Version
+		r.ask(&Edit{Doc: "lease", ID: "ann:2", Base: base, Values: values, IsPlanned: true})
+		r.ask(&Read{Doc: "lease", Fresh: true})
+		r.ask(&Edit{Doc: "lease", ID: "bot:1", Base: base, Patches: []text.Patch{{Delete: line}}, Author: text.Author{Name: "bot", Agent: true}})
+		if items := r.toCheck(); len(items) != 1 {
+			t.Errorf("%s: the items are %+v", name, items)
+		}
+	}
+}
+
 // Release 0.4 could leave a store so. Nothing is refused meanwhile, and only a read of the list waits.
 func TestTwentyThousandOpenRacesRefuseNothingAndEnd(t *testing.T) {
 	const lines, cutEvery = 21_000, 100

@@ -13,6 +13,7 @@ type brushSearch struct {
 	followsPainting bool // the leaves that are read are the painting's, and not the writing's
 	findsAll        bool
 
+	runs     int
 	run      changeRun
 	reshaped []Brush // the runs that have changed the ends of the line that is being read
 	found    []Brush
@@ -153,7 +154,8 @@ func (s *brushSearch) endRun(next []byte) {
 		return
 	}
 	b := run.brush()
-	if b.isHarmless = len(b.Cuts) == 0 && b.HasOnlyCuts; !b.isHarmless || s.findsAll {
+	s.runs++
+	if b.isHarmless = len(b.Cuts) == 0 && b.HasOnlyCuts; !b.isHarmless || s.findsAll || b.replaced != nil {
 		s.found = append(s.found, b)
 	}
 	if run.hasLineFeed || len(run.deleters) > 0 && bytes.HasPrefix(next, []byte("\n")) {
@@ -169,6 +171,8 @@ func (run *changeRun) brush() Brush {
 		if words := bytes.TrimSpace(x.words); len(words) > 0 && hasOnlyDeleted(x.by) {
 			b.Cuts = append(b.Cuts, string(words))
 			b.cutters.note(x.by)
+		} else if len(words) > 0 {
+			b.replaced = append(b.replaced, paintedWords{x.by, words})
 		}
 	}
 	b.IsTypedOver = len(run.inserted) > 0 && slices.ContainsFunc(run.deleters, hasOnlyDeleted)
@@ -202,6 +206,36 @@ func (s *brushSearch) readLineEnd(at spot, words []byte, stacks runList[*stack],
 		s.found = append(s.found, s.reshaped...)
 	}
 	s.reshaped = s.reshaped[:0]
+}
+
+// noteMoves finds the replacements whose old words their own edit may have written again elsewhere, as a swap does.
+func (s *brushSearch) noteMoves() {
+	if !s.followsPainting { // All the lines of the one writing edit are compared together.
+		for i, b := range s.found {
+			s.found[i].isHarmless = b.isHarmless && (s.runs == 1 || b.replaced == nil)
+		}
+		return
+	}
+	if !slices.ContainsFunc(s.found, func(b Brush) bool { return b.replaced != nil }) {
+		return
+	}
+	const hashes = 1 << 16
+	hasReplaced := make([]bool, hashes) // by the low bits of an edit's dot
+	for _, b := range s.found {
+		for _, x := range b.replaced {
+			hasReplaced[x.by%hashes] = true
+		}
+	}
+	inserts := s.unpaintedInserts(s.painting, Edits{s.before.vector, s.after.vector}, func(d dot) bool { return hasReplaced[d%hashes] })
+	isWrittenAgain := func(x paintedWords) bool {
+		words := bytes.Fields(x.words)
+		return bytes.Contains(inserts[x.by], words[0]) || bytes.Contains(inserts[x.by], words[len(words)-1])
+	}
+	for i := range s.found {
+		if b := &s.found[i]; slices.ContainsFunc(b.replaced, isWrittenAgain) {
+			b.IsTypedOver, b.HasOnlyCuts, b.isHarmless = true, false, false
+		}
+	}
 }
 
 // inOrder gives what has been found. A line's brush is found only at its end.

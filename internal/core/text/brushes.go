@@ -2,6 +2,7 @@ package text
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 	"strings"
 
@@ -81,7 +82,7 @@ func (r *RecentEdits) LeavesRead() int { return r.read }
 type Brush struct {
 	// Cuts are the painted words that an edit deleted there, without writing any in their place. Whoever did so may paste them.
 	Cuts []string
-	// IsTypedOver means that one edit only deleted words there, and another wrote some.
+	// IsTypedOver means that the new words there do not stand for the old: another edit wrote them, or the old have moved.
 	IsTypedOver bool
 	// HasOnlyCuts means that nothing else is in doubt: any new words have the paints, and no painted line has changed its ends.
 	HasOnlyCuts bool
@@ -90,6 +91,7 @@ type Brush struct {
 
 	first, last spot
 	cutters     latest
+	replaced    []paintedWords // whose own edits wrote others in their place
 	isHarmless  bool
 }
 
@@ -107,12 +109,13 @@ func (b *Brush) IsCutIn(version mesh.Vector) bool {
 }
 
 // Brushes gives them in order. The later of the two sides must be one of the recent edits.
-// It leaves out a replacement whose new words have every paint of the old, as those strictly inside a paint do.
+// It leaves out a replacement whose new words have every paint of the old, as those strictly inside a paint do,
+// unless its edit may have written the old words again elsewhere.
 func (r *RecentEdits) Brushes(painting, writing Edits) []Brush {
-	return r.search(painting, writing, false)
+	return slices.DeleteFunc(r.search(painting, writing, false), func(b Brush) bool { return b.isHarmless })
 }
 
-// search may also give the runs that have cost nothing.
+// search gives harmless replacements too, and may give all other runs.
 func (r *RecentEdits) search(painting, writing Edits, findsAll bool) []Brush {
 	s := brushSearch{RecentEdits: r, findsAll: findsAll, painting: painting, before: versionSetOf(writing.From), after: versionSetOf(writing.To)}
 	ranks := r.written[lastDot(writing)]
@@ -129,6 +132,7 @@ func (r *RecentEdits) search(painting, writing Edits, findsAll bool) []Brush {
 			s.reshaped = s.reshaped[:0]
 		}
 	}
+	s.noteMoves()
 	return s.inOrder()
 }
 
@@ -145,34 +149,36 @@ func lastDot(e Edits) dot {
 // UnpaintedInserts gives all that each of some edits inserted outside the paints of others, with a NUL after each edit's.
 // It reads every leaf that the writing edits have touched.
 func (r *RecentEdits) UnpaintedInserts(painting, writing Edits) string {
+	inserts := r.unpaintedInserts(painting, writing, func(dot) bool { return true })
+	var all strings.Builder
+	for _, d := range slices.Sorted(maps.Keys(inserts)) {
+		all.Write(inserts[d])
+		all.WriteByte(0)
+	}
+	return all.String()
+}
+
+// unpaintedInserts reads the segments of only those leaves that mention a wanted edit.
+func (r *RecentEdits) unpaintedInserts(painting, writing Edits, isWanted func(dot) bool) map[dot][]byte {
 	before, after := versionSetOf(writing.From), versionSetOf(writing.To)
 	isPaint := func(x layer) bool { return !x.spared && painting.have(x.by) && r.kinds.IsLook(x.key, x.value) }
-	var order []dot
 	inserts := map[dot][]byte{}
 	for _, l := range r.leaves {
-		if l.touched.allIn(&before) {
+		if l.touched.allIn(&before) || !slices.ContainsFunc(l.dots, isWanted) {
 			continue
 		}
 		r.read++
 		char := 0
 		for s, body := range l.all() {
 			in := l.dots.insertion(s)
-			isNew := !r.frozen.inserted(&before, in) && r.frozen.inserted(&after, in)
+			isNew := isWanted(in.dot) && !r.frozen.inserted(&before, in) && r.frozen.inserted(&after, in)
 			if isNew && !slices.ContainsFunc(l.looks.lists().stacks.at(char).all(), isPaint) {
-				if inserts[in.dot] == nil {
-					order = append(order, in.dot)
-				}
 				inserts[in.dot] = append(inserts[in.dot], s.text(body)...)
 			}
 			char += s.length()
 		}
 	}
-	var all strings.Builder
-	for _, d := range order {
-		all.Write(inserts[d])
-		all.WriteByte(0)
-	}
-	return all.String()
+	return inserts
 }
 
 func hasLineFeed(s *segment, body []byte) bool { return bytes.IndexByte(s.text(body), '\n') >= 0 }

@@ -31,8 +31,8 @@ const listedKey = "races-listed"
 const (
 	// mostListed keeps one edit small enough to travel in the log, and mostLists bounds the edits of one Check.
 	mostListed, mostLists = 100, 50
-	// mostCompared bounds the characters that one Check compares. It lists any further lines without comparing, so it never falls far behind.
-	mostCompared = 4 << 20
+	// mostCompared bounds the characters that one Check compares, to a few seconds' work. It lists any further lines without comparing.
+	mostCompared = 24 << 20
 	// charsPerLines is what comparing costs for any lines, however short.
 	charsPerLines = 1000
 	// mostFollowed bounds the places of one edit among which its words are followed. With more, any that leave their line are listed.
@@ -196,6 +196,9 @@ func (c *Check) AddUnknown(r document.Race) {
 		c.lost[key], c.since[key] = value, r.Base
 	}
 }
+
+// Hurry has the lines of all further races listed without comparing. It is for checks that have fallen behind.
+func (c *Check) Hurry() { c.compared = max(c.compared, mostCompared) }
 
 // HasFound reports whether any race so far has cost something that the text does not list.
 func (c *Check) HasFound() bool { return len(c.lost) > 0 }

@@ -48,6 +48,9 @@ func ReformattedUnder(d *text.Doc, base mesh.Vector, patches []text.Patch) *Refo
 		if p.Delete > 0 {
 			places = append(places, sheet.Span{From: p.At, To: end})
 		}
+		if p.Delete > 0 && p.Insert == "" && d.Slice(base, end, end+1) == "\n" { // The words may leave their line's first style behind.
+			places = append(places, sheet.Span{From: end, To: end + 1})
+		}
 		if strings.Contains(p.Insert, "\n") && left > 0 {
 			lineEnd := endOfLine(d, base, end, end+left)
 			places, left = append(places, sheet.Span{From: lineEnd, To: lineEnd + 1}), left-max(lineEnd-end, searchStep)
@@ -65,10 +68,23 @@ func ReformattedUnder(d *text.Doc, base mesh.Vector, patches []text.Patch) *Refo
 }
 
 // Answers reports whether a plain edit that is planned Over this leaves nothing to check of the formatting that d has.
-// It is then as good as an edit of the newest version. That is not so if the formatted words may go elsewhere: the rule for
-// plain edits follows no words from one patch to another, and a person may paste them from a clipboard that lacks the formatting.
+// That is so if none has come to its words. It is also so for an agent's edit deep within one wide formatting, such as a font for
+// the whole text, which would otherwise list every deletion for a minute. A person may paste from a clipboard that lacks the formatting.
 func (r *Reformatted) Answers(d *text.Doc, base mesh.Vector, patches []text.Patch, isByAgent bool) bool {
-	return r == nil || !r.isPartial && isByAgent && !mayMoveWords(d, base, patches)
+	return r == nil || isByAgent && !r.isPartial && r.isWide(d, base, patches) && !mayMoveWords(d, base, patches)
+}
+
+// isWide reports whether the only change is one that the characters some pages before and behind the patches have had too.
+func (r *Reformatted) isWide(d *text.Doc, base mesh.Vector, patches []text.Patch) bool {
+	const reach = 5000
+	last := patches[len(patches)-1]
+	from, to := max(0, patches[0].At-reach), min(d.Len(base)-1, last.At+last.Delete+reach)
+	ends := compareLooks(d, since(base, d), []sheet.Span{{From: from, To: from + 1}, {From: to - 1, To: to}}, func() *sheet.Sheet { return sheet.Live(d, d.Version()) })
+	if ends == nil || len(ends.formatted) < 2 || len(r.marks) > 0 {
+		return false
+	}
+	isOther := func(s sheet.Span) bool { return s.Look != ends.formatted[0].Look }
+	return !slices.ContainsFunc(ends.formatted, isOther) && !slices.ContainsFunc(r.formatted, isOther)
 }
 
 // mayMoveWords is true if one patch writes a word that another deletes, or if they are too long to tell.

@@ -104,7 +104,7 @@ func TestAWideFormattingOnAnOldBaseListsTheWordsThatHaveMovedOutOfIt(t *testing.
 
 // Each deletion is at a site that has yet to hear of the font, and all of them are checked at once.
 func TestLinesThatAreTooManyToCompareAreListed(t *testing.T) {
-	const lines = 4000
+	const lines = 400
 	r := startWith(1, strings.Repeat(dueLine, lines+1), true)
 	base := r.Docs[0].Version()
 	r.setFont(base, 0, lines*len(dueLine))
@@ -112,6 +112,7 @@ func TestLinesThatAreTooManyToCompareAreListed(t *testing.T) {
 		r.plain(1, base, text.Patch{At: line*len(dueLine) + strings.Index(dueLine, "shall"), Delete: len("shall ")})
 	}
 	r.Sync()
+	r.isBehind = true
 	if r.list(0); len(r.listed(0)) != lines || r.list(0) {
 		t.Errorf("one check has listed %d of %d lines", len(r.listed(0)), lines)
 	}
@@ -145,6 +146,33 @@ func TestWordsThatLeaveTheirLinesFirstStyleAreListed(t *testing.T) {
 		if r.Sync(); len(r.listed(0)) != 1 {
 			t.Errorf("site %d lists %+v", checker, r.listed(0))
 		}
+	}
+}
+
+// The new words are strictly inside the bold ones, and so are bold too.
+func TestBoldWordsThatAreSwappedWithOthersAreListed(t *testing.T) {
+	const words, bold, old, other = "The Buyer shall pay all taxes and duties.\nNotices.\nThe Seller may deliver the goods early.\n", "pay all taxes and duties", "all taxes and", "the goods"
+	for checker := range mesh.Site(mesh.Sites) {
+		r := startWith(1, words, false)
+		base, from := r.Docs[0].Version(), strings.Index(words, bold)
+		r.embolden(0, base, from, from+len(bold))
+		r.plain(1, base, text.Patch{At: strings.Index(words, old), Delete: len(old), Insert: other}, text.Patch{At: strings.Index(words, other), Delete: len(other), Insert: old})
+		if r.listAll(checker); len(r.listed(0)) != 1 {
+			t.Errorf("site %d lists %+v", checker, r.listed(0))
+		}
+	}
+}
+
+func TestBugTheStyleOfANamedParagraphIsLostToARacedCut(t *testing.T) {
+	known.Bug(t, "raced-style", "is not listed")
+	const words, cut = "Fees are due\nTax is net\n", "Fees are due\n"
+	r := startWith(1, words, true)
+	base := r.Docs[0].Version()
+	r.operate(0, base, operation.Request{Operations: []op{{Op: "paragraph", Set: look{"align": "right"}}}})
+	r.plain(1, base, text.Patch{Delete: len(cut)})
+	r.plain(1, r.Docs[1].Version(), text.Patch{At: r.Sheet(1).Len(), Insert: cut})
+	if r.listAll(2); len(r.Open(0).ToCheck()) == 0 {
+		t.Error("the pasted clause lacks its alignment, and is not listed")
 	}
 }
 

@@ -24,8 +24,9 @@ import (
 type racing struct {
 	*sites
 	*rand.Rand
-	races [mesh.Sites][]document.Race
-	count int
+	races    [mesh.Sites][]document.Race
+	count    int
+	isBehind bool // its checks do not compare
 }
 
 func startRacing(seed uint64) *racing {
@@ -82,6 +83,9 @@ func (r *racing) operate(site mesh.Site, base mesh.Vector, request operation.Req
 // list has one site log what it finds, and reports whether that was anything.
 func (r *racing) list(site mesh.Site) bool {
 	base, check := r.Docs[site].Version(), race.NewCheck(r.Docs[site].Freeze())
+	if r.isBehind {
+		check.Hurry()
+	}
 	for _, raced := range r.races[site] {
 		check.Add(raced)
 	}
