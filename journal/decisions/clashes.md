@@ -16,4 +16,6 @@
 
 **Numbers.** With the same generator: 102 of 1,000 before; 6 with the logs and one suggestion for their move; 1 of 1,500 with the check of one author's own races; then none. About one deal in ten ends with an item, against one in a hundred. Four in five of those deals are drawn to race, and those in which nothing races list nothing.
 
-**Wrong guesses.** We took one author's deletion and rewording for a conflict, but a deletion is no rival of its own author. That check can see only what its site has merged. We also kept apart every hunk that the sent file had, which split their move of a clause that we had moved too.
+Our own generator also draws pastes, retyped moves and second turns. It broke a law in 8 of 600 deals, all with a second reply that built on pending changes. Those are now joined or tied.
+
+**Wrong guesses.** The check of one author first took a diff of the whole text for each stale deletion of a line, and read the line of every stale edit. That was 12% of a node at Peak on the real contract. It now asks one register whether the author has cut or moved anything since the base, and a deletion reads only its own range. We took one author's deletion and rewording for a conflict, but a deletion is no rival of its own author. That check can see only what its site has merged. We also kept apart every hunk that the sent file had, which split their move of a clause that we had moved too.

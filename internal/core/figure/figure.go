@@ -79,9 +79,12 @@ func Cut(before, deleted, inserted, after string) (head, tail string) {
 
 // CutIn is Cut for a change of the characters [from, to) of a text, which read clamps its ranges to.
 func CutIn(read func(from, to int) string, from, to int, inserted string) (head, tail string) {
-	const near = 2 // A figure that is cut has a digit this close to the cut.
-	before, after := read(max(0, from-near), from), read(to, to+near)
-	if !strings.ContainsFunc(before, isDigit) && !strings.ContainsFunc(after, isDigit) {
+	const near = 2    // A figure that is cut has a digit this close to the cut.
+	const short = 256 // One read costs less than two, up to about so many characters.
+	if to-from < short && !strings.ContainsFunc(read(max(0, from-near), to+near), isDigit) {
+		return "", ""
+	}
+	if !strings.ContainsFunc(read(max(0, from-near), from)+read(to, to+near), isDigit) {
 		return "", ""
 	}
 	deleted := read(from, min(to, from+2*near))

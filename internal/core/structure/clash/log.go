@@ -28,8 +28,11 @@ type entry string
 const nameLength = 7
 
 func shortName(s string) string {
-	padded := strings.Repeat("0", nameLength) + vocab.Fingerprint(s)
-	return padded[len(padded)-nameLength:]
+	name := vocab.Fingerprint(s)
+	if len(name) < nameLength {
+		name += strings.Repeat("0", nameLength)
+	}
+	return name[len(name)-nameLength:]
 }
 
 func newEntry(k kind, edit string) entry { return entry(string(rune(k)) + shortName(edit)) }
@@ -147,8 +150,8 @@ func record(p *sheet.Plan, id sheet.ID, e entry) {
 	p.SetValue(key, l.with(e).encode())
 }
 
-// hasMoved reports whether a paragraph has ever been moved, pasted or put back.
-func hasMoved(s *sheet.Sheet, id sheet.ID) bool { return logOf(s, id).count(moved) > 0 }
+// HasMoved reports whether a paragraph has ever been moved, pasted or put back.
+func HasMoved(s *sheet.Sheet, id sheet.ID) bool { return logOf(s, id).count(moved) > 0 }
 
 // movedBy names the paragraphs of which any of some edits is among the latest movers. It goes through all the logs.
 func movedBy(s *sheet.Sheet, edits []string) (ids []sheet.ID) {

@@ -54,11 +54,13 @@ func changedLines(p *sheet.Plan, patches []text.Patch) (all patchedLines) {
 // Note logs what an edit with some plan moves or cuts, and the figures that they change in part. It reports whether there was anything.
 // Of a patch within a line it reads only the deleted words and their neighbours.
 func Note(p *sheet.Plan, e *text.Edit, strength text.Strength) (hasNoted bool) {
-	patches := e.Patches
+	patches, author := e.Patches, nameOf(e.Author)
 	note := func(id sheet.ID, e entry) {
 		if id != "" {
 			record(p, id, e)
-			hasNoted = true
+			if hasNoted = true; e.kind() != retyped {
+				p.SetValue(takerPrefix+string(author), shortName(p.Edit()))
+			}
 		}
 	}
 	for _, patch := range patches {
@@ -75,27 +77,44 @@ func Note(p *sheet.Plan, e *text.Edit, strength text.Strength) (hasNoted bool) {
 		patch, wasDeleted := deletedBy[line.ID()]
 		isBack := !wasDeleted && line.isWhole && (strength == text.Undoing || logOf(p.Base(), line.ID()).isCut())
 		if isWritten[line.ID()] = true; isBack || wasDeleted && patch != line.patch {
-			note(line.ID(), newEntry(moved, p.Edit())+nameOf(e.Author))
+			note(line.ID(), newEntry(moved, p.Edit())+author)
 		}
 	}
 	for _, line := range lines.deleted {
 		if line.isWhole && !isWritten[line.ID()] {
-			note(line.ID(), newEntry(cut, p.Edit())+nameOf(e.Author))
+			note(line.ID(), newEntry(cut, p.Edit())+author)
 		}
 	}
 	for _, at := range movedWords(p.Base(), patches) {
-		note(keyOf(p.Base(), p.Base().ParagraphAt(at)), newEntry(moved, p.Edit())+nameOf(e.Author))
+		note(keyOf(p.Base(), p.Base().ParagraphAt(at)), newEntry(moved, p.Edit())+author)
 	}
 	return hasNoted
 }
 
 func nameOf(author text.Author) entry { return entry(shortName(text.LoginOf(author.Name))) }
 
+// takerPrefix and a short name of an author are the key of their latest edit that has cut or moved anything.
+const takerPrefix = "took-"
+
+// HasTakenAny reports whether an author has cut or moved any paragraph since a base. It reads one register.
+func HasTakenAny(author text.Author, base, newest *sheet.Sheet) bool {
+	key := takerPrefix + string(nameOf(author))
+	latest := newest.RivalValues(key)
+	return len(latest) > 0 && !slices.Equal(latest, base.RivalValues(key))
+}
+
 // HasTakenAway reports whether an author has cut or moved a paragraph since a base.
 func HasTakenAway(author text.Author, base, newest *sheet.Sheet, id sheet.ID) bool {
 	return slices.ContainsFunc(logOf(newest, id).without(logOf(base, id)), func(e entry) bool {
 		return (e.kind() == cut || e.kind() == moved) && entry(e.subject()) == nameOf(author)
 	})
+}
+
+// HasLeft reports whether anybody has cut or moved the paragraph at an offset of a base. What now lies in its place is another's.
+func HasLeft(base, newest *sheet.Sheet, at int) bool {
+	id := base.ParagraphAt(at).ID()
+	since := logOf(newest, id).without(logOf(base, id))
+	return since.count(cut)+since.count(moved) > 0
 }
 
 // ListStranded lists a line of the plan's base, some of whose words will stay behind when the rest goes. They then lie in the line after an offset of the plan.

@@ -13,7 +13,7 @@ import (
 func Leave(listing, revert *sheet.Plan, groups [][]sheet.Part, overruled []sheet.ID) [][]sheet.Part {
 	base, left := revert.Base(), map[sheet.ID]bool{}
 	for _, id := range overruled {
-		if hasMoved(base, id) {
+		if HasMoved(base, id) {
 			for _, heir := range heirsOf(base, id) {
 				left[heir] = true
 			}
@@ -25,7 +25,7 @@ func Leave(listing, revert *sheet.Plan, groups [][]sheet.Part, overruled []sheet
 	}
 	for _, line := range lines.written {
 		whole, isDeleted := isWhole[line.ID()]
-		if line.isWhole && hasMoved(base, line.ID()) && (isDeleted && !whole || revert.Uses(line.ID()) > 1) {
+		if line.isWhole && HasMoved(base, line.ID()) && (isDeleted && !whole || revert.Uses(line.ID()) > 1) {
 			left[line.ID()] = true
 		}
 	}

@@ -35,7 +35,7 @@ func (s *Settlement) Judge(base *sheet.Sheet, rivals []string, hasLostNeighbour 
 func (s *Settlement) JudgeOriginal(base, earlier *sheet.Sheet, at int) {
 	end, original := at+utf8.RuneCountInString(s.Before), map[sheet.ID]bool{}
 	for line := range earlier.Paragraphs(at, end) {
-		if at <= line.From && line.To < end && hasMoved(base, line.ID()) {
+		if at <= line.From && line.To < end && HasMoved(base, line.ID()) {
 			for _, heir := range heirsOf(base, line.ID()) {
 				original[heir] = true
 			}

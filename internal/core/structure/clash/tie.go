@@ -7,7 +7,8 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 )
 
-// An imported file's tracked changes stay as that file has them, so its move is several suggestions. They are tied, and listed while only some are accepted.
+// An imported file's tracked changes stay as that file has them, so its move is several suggestions. So are some of a reply's.
+// They are tied, and listed while only some are accepted.
 
 const (
 	tiePrefix   = "tie-"   // and a name. It has the IDs of the suggestions, and then a line of the words that move.
@@ -19,7 +20,7 @@ const (
 // Tie is given IDs that have no spaces.
 func Tie(p *sheet.Plan, suggestions []string, words string) {
 	ids := strings.Join(suggestions, " ")
-	quote, _ := sheet.CutRunes(words, longestQuote)
+	quote, _ := sheet.CutRunes(strings.TrimSpace(words), longestQuote)
 	p.SetValue(tiePrefix+"-"+vocab.Fingerprint(ids), ids+"\n"+quote)
 	for _, id := range suggestions {
 		p.SetValue(piecePrefix+id, undecided)

@@ -5,10 +5,12 @@ import (
 	"slices"
 	"strings"
 
+	"quillmesh.dev/quillmesh/internal/core/structure/clash"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 )
 
 // followPosition is for a reference at an offset that says "above" or "below", whose target may have moved to its other side.
+// One that its file had wrong stays as it is, until either paragraph moves.
 func (d *Document) followPosition(f *Field, at int) {
 	if f.TargetAt == nil || f.Note != "" || f.IsRetyped || !givesPosition(f.code()) || d.IndexAt(at) == d.IndexAt(*f.TargetAt) {
 		return
@@ -18,7 +20,7 @@ func (d *Document) followPosition(f *Field, at int) {
 		wrong, right = right, wrong
 	}
 	number, isWrong := strings.CutSuffix(cmp.Or(f.proposal, f.words), wrong)
-	if !isWrong {
+	if !isWrong || !clash.HasMoved(d.Sheet, d.ParagraphAt(at).ID()) && !clash.HasMoved(d.Sheet, d.ParagraphAt(*f.TargetAt).ID()) {
 		return
 	}
 	f.proposal = number + right
