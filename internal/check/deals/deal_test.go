@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"net/url"
@@ -27,9 +28,9 @@ type deal struct {
 	random  *rand.Rand
 	meant   oracle
 
-	seen    []labtest.Reply // each text that the document has had
-	lastOwn map[string]int  // of those, by author
-	isAdded map[string]bool
+	seen               []labtest.Reply // each text that the document has had
+	lastOwn            map[string]int  // of those, by author
+	isAdded, isRetyped map[string]bool
 
 	turn        string
 	sentFile    []byte
@@ -43,7 +44,8 @@ func newName() string { return fmt.Sprint("n", names.Add(1)) }
 
 func begin(t *testing.T, cluster labtest.Client, s script) *deal {
 	d := &deal{
-		script: s, T: t, cluster: cluster, doc: "/v1/docs/" + newName(), random: rand.New(rand.NewPCG(s.seed, 1)), lastOwn: map[string]int{}, isAdded: map[string]bool{},
+		script: s, T: t, cluster: cluster, doc: "/v1/docs/" + newName(), random: rand.New(rand.NewPCG(s.seed, 1)), lastOwn: map[string]int{},
+		isAdded: map[string]bool{}, isRetyped: map[string]bool{},
 		meant: oracle{writes: map[slot][]*write{}, isRemoved: map[string]bool{}, comments: map[string]string{}},
 	}
 	d.must(0, "PUT /docx", firstDraft())
@@ -108,7 +110,7 @@ func (d *deal) take(s step) {
 	case s.by == them:
 		d.theirEdit(s)
 	case s.do == comment:
-		if p, isKnown := d.meant.known(d.read().Text, s.clause); isKnown {
+		if p, isKnown := d.meant.known(d.read().Text, s.clause); isKnown && !d.isRetyped[s.clause] {
 			d.meant.comments[d.post("comments", object{"author": s.by, "from": p.from, "to": p.from + len(s.clause), "text": "Check."})] = s.clause
 		}
 	case s.do == decide:
@@ -145,7 +147,14 @@ func (d *deal) ourEdit(s step) {
 	case s.do == remove && isThere:
 		d.meant.isRemoved[s.clause] = true
 	case s.do == move && isThere && hasPlace && below.from != p.from && below.from != p.to:
-		if patches = append(patches, object{"at": below.from, "copy": object{"version": seen.Version, "from": p.from, "to": p.to}}); below.from < p.from {
+		moved := object{"at": below.from, "copy": object{"version": seen.Version, "from": p.from, "to": p.to}}
+		if s.way == byPasting && s.mode == "merge" {
+			defer d.paste(s, d.must(s.site, fmt.Sprintf("GET /slice?at=%s&from=%d&to=%d", seen.Version, p.from, p.to), nil))
+			break
+		} else if s.way == byRetyping && !slices.Contains(slices.Collect(maps.Values(d.meant.comments)), s.clause) { // Plain words are in no comment.
+			moved, d.isRetyped[s.clause] = object{"at": below.from, "insert": seen.Text[p.from:p.to]}, true
+		}
+		if patches = append(patches, moved); below.from < p.from {
 			slices.Reverse(patches)
 		}
 	case s.do == reword && isKnown:
@@ -158,7 +167,15 @@ func (d *deal) ourEdit(s step) {
 	written.isApplied = answer.Status == http.StatusOK
 }
 
+// paste puts a slice at the text's start if its place has gone.
+func (d *deal) paste(s step, cut labtest.Reply) {
+	below, _ := find(d.read().Text, s.before)
+	slice := decoded[struct{ Slice json.RawMessage }](d, cut).Slice
+	d.post("structure", object{"author": s.by, "patches": []object{{"at": below.from, "slice": slice}}})
+}
+
 func (d *deal) send() {
+	d.turn, d.theirs = "", nil
 	turn := newName() + ":1"
 	if d.must(0, "POST /turns", object{"id": turn, "as": "Our Firm", "against": "import"}, http.StatusConflict).Status == http.StatusConflict {
 		return

@@ -73,7 +73,14 @@ func firstDraft() []byte {
 	for _, clause := range append(slices.Clone(original), signature) {
 		paragraphs = append(paragraphs, &paragraph{clause: clause, values: firstValues})
 	}
-	return withBody(prose.New(1).WordContract(prose.WordOptions{Size: 1}), bodyOf(paragraphs))
+	const schemas = "http://schemas.openxmlformats.org/"
+	return prose.Zip(map[string]string{
+		"[Content_Types].xml": `<Types xmlns="` + schemas + `package/2006/content-types"><Default Extension="rels" ContentType="application/vnd.openxmlformats-package.relationships+xml"/>` +
+			`<Override PartName="/` + bodyPart + `" ContentType="application/vnd.openxmlformats-officedocument.wordprocessingml.document.main+xml"/></Types>`,
+		"_rels/.rels": `<Relationships xmlns="` + schemas + `package/2006/relationships">` +
+			`<Relationship Id="main" Type="` + schemas + `officeDocument/2006/relationships/officeDocument" Target="` + bodyPart + `"/></Relationships>`,
+		bodyPart: `<w:document xmlns:w="` + schemas + `wordprocessingml/2006/main"><w:body>` + bodyOf(paragraphs) + `<w:sectPr/></w:body></w:document>`,
+	})
 }
 
 func partsOf(file []byte) map[string]string {

@@ -20,7 +20,9 @@ var (
 )
 
 func start(t *testing.T) labtest.Client {
-	return labtest.Client{T: t, Cluster: labtest.Start(t, lab.Config{Delays: &lab.Delays{}}), HTTP: http.DefaultClient}
+	pool := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 64}}
+	t.Cleanup(pool.CloseIdleConnections)
+	return labtest.Client{T: t, Cluster: labtest.Start(t, lab.Config{Delays: &lab.Delays{}}), HTTP: pool}
 }
 
 func TestWhatIsSignedIsWhatSomebodyMeant(t *testing.T) {
@@ -40,6 +42,17 @@ func TestWhatIsSignedIsWhatSomebodyMeant(t *testing.T) {
 	t.Logf("%d of %d deals end with something to check", refused.Load(), *seeds)
 	if *seeds >= 100 && refused.Load() > *seeds/4 {
 		t.Error("the laws are kept by refusing ordinary work")
+	}
+}
+
+func TestTheDealsThatOnceBrokeALawKeepThemAll(t *testing.T) {
+	cluster := start(t)
+	for _, seed := range []uint64{202, 372, 399, 431, 444, 560, 732, 918} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			d := begin(t, cluster, draw(seed))
+			d.play(d.steps...)
+			d.finish()
+		})
 	}
 }
 
@@ -139,14 +152,31 @@ func TestAReplySaysWhetherBothSidesHaveOneText(t *testing.T) {
 	want(false, nextTurn())
 	want(false, d.receive())
 
-	d.theirs = nil
 	d.play(step{do: send}, rewords(them, "Storage", 0))
 	want(false, d.receive())
 	want(false, nextTurn())
 	d.decide("")
 	want(true, nextTurn())
 
-	d.theirs = nil
 	d.play(step{do: send}, rewords(them, "Notices", 0).untracked(), step{do: receive}, step{do: decide})
 	want(false, d.receive()) // It has no new changes, but we have rejected the one that it repeats.
+}
+
+func TestAnOutdatedRewriteIsNotOfferedTheClauseThatTookItsPlace(t *testing.T) {
+	d := begin(t, start(t), script{})
+	d.play(moves("editor-1", "Fees", signature, 0), moves("editor-1", "Audit", "Liability", 0))
+	seen := d.seen[0]
+	answer := d.must(0, "POST /replace", object{"id": "agent:1", "base": seen.Version, "mode": "if_unchanged", "old": wordsOf("Fees", firstValues), "new": "Fees. None."})
+	if current := decoded[client.Ack](d, answer).Current; current == nil || current.Text != "" {
+		t.Fatal(answer)
+	}
+}
+
+func TestAGuardedRewriteThatOnlyAddsKeepsAComment(t *testing.T) {
+	d := begin(t, start(t), script{})
+	d.play(step{do: comment, by: "editor-1", clause: "Fees"})
+	d.post("replace", object{"mode": "if_unchanged", "old": "Fees", "new": "Fees and costs"})
+	if c := decoded[struct{ Comments []client.Comment }](d, d.must(0, "GET /comments?fresh=true", nil)).Comments[0]; c.From != 0 || c.To != len("Fees") {
+		t.Fatalf("%+v", c)
+	}
 }

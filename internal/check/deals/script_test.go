@@ -27,10 +27,21 @@ const them = "them"
 
 var editors = []string{"editor-1", "editor-2", "editor-3"}
 
+// A way is how one of us moves a clause.
+type way int
+
+const (
+	byCopy     way = iota // in one edit
+	byRetyping            // likewise, as plain words
+	byPasting             // a slice, after an edit that cuts it
+	ways
+)
+
 type step struct {
 	do             act
 	by             string // or, for a revert, of whom
 	clause, before string
+	way            way
 
 	slot         int
 	salt         uint64
@@ -62,7 +73,7 @@ func draw(seed uint64) script {
 	busy := []string{pick(r, original), pick(r, original)}
 	someClause := func() string { return pick(r, pick(r, [][]string{busy, busy, busy, original})) }
 	change := func(by string, others ...act) step {
-		c := step{by: by, clause: someClause(), slot: r.IntN(2), salt: r.Uint64(), isOfOneDigit: r.IntN(5) < 3}
+		c := step{by: by, clause: someClause(), slot: r.IntN(2), salt: r.Uint64(), isOfOneDigit: r.IntN(5) < 3, way: way(r.IntN(int(ways)))}
 		c.do = pick(r, slices.Concat(slices.Repeat([]act{reword, move}, 4), others))
 		if c.before = pick(r, append(slices.Clone(original), signature)); c.do == add {
 			c.clause = pick(r, addable)
@@ -83,20 +94,19 @@ func draw(seed uint64) script {
 		}
 		s.steps = append(s.steps, c)
 	}
-	if r.IntN(2) == 0 {
-		return s
+	for done, turns := 0, pick(r, []int{0, 0, 1, 1, 2}); turns > 0; turns-- {
+		var theirs []step
+		for range 1 + r.IntN(3) {
+			c := change(them, remove)
+			c.isUntracked = r.IntN(5) < 2
+			theirs = append(theirs, c)
+		}
+		sent := done + r.IntN(len(s.steps)-done+1)
+		back, theirs := sent+r.IntN(len(s.steps)-sent+1), append(theirs, step{do: receive})
+		if s.isSerial {
+			back, theirs = sent, append(theirs, step{do: decide})
+		}
+		s.steps, done = slices.Insert(slices.Insert(s.steps, back, theirs...), sent, step{do: send}), back+len(theirs)+1
 	}
-	var theirs []step
-	for range 1 + r.IntN(3) {
-		c := change(them, remove)
-		c.isUntracked = r.IntN(5) < 2
-		theirs = append(theirs, c)
-	}
-	sent := r.IntN(len(s.steps) + 1)
-	back, theirs := sent+r.IntN(len(s.steps)-sent+1), append(theirs, step{do: receive})
-	if s.isSerial {
-		back, theirs = sent, append(theirs, step{do: decide})
-	}
-	s.steps = slices.Insert(slices.Insert(s.steps, back, theirs...), sent, step{do: send})
 	return s
 }

@@ -67,3 +67,12 @@ func TestOurNoteOnAClauseThatTheyDeleteIsListed(t *testing.T) {
 	n.decideAll(review.Accepted)
 	n.want("the items", n.doubts(), []string{"moved footnote: In euros.→"})
 }
+
+func TestAReferenceSaysBelowOnceItsClauseHasMovedThere(t *testing.T) {
+	for switches, words := range map[string][2]string{`\r \p`: {"1 above", "2 below"}, `\p`: {"above", "below"}} {
+		o := open(t, zipOf(listParts(t, "decimal %1.", atLevel(0, bookmarked(1, plain("Caps.")))+atLevel(0, reference(switches, words[0]))+laterClauses)))
+		to, line := o.Open(0).Paragraphs()[1].To+1, len("Caps.\n")
+		o.paste(o.Open(0).Sheet, operation.Patch{Delete: line}, operation.Patch{At: to, Copy: &operation.Copy{To: line}})
+		o.want(switches, open(t, o.export(true)).paragraph("See ").Text, "See "+words[1])
+	}
+}

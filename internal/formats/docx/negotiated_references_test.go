@@ -315,3 +315,13 @@ func TestAPageNumberThatTheyAddStaysAField(t *testing.T) {
 		n.want("the fields", regexp.MustCompile(`\w*PAGE\w*`).FindAllString(partsOf(t, file)["word/header9.xml"], -1), []string{"PAGE", "NUMPAGES"})
 	}
 }
+
+func TestAReferenceThatAnImportedRedlineTypesMeansItsOwnNumbering(t *testing.T) {
+	for verdict, listed := range map[review.Act][]string{review.Accepted: nil, review.Rejected: {"typed_reference unsure"}} {
+		o := open(t, citingFile(t, "body", ins(2, plain("See clause 1.3.")), termClause, trackedSubclause(1, plain("Audit.")), capsClause, lawClause))
+		all := o.at(0).Suggestions
+		o.decide(all[1].ID, verdict)
+		o.decide(all[0].ID, review.Accepted)
+		o.want("the list", o.listed(), listed)
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/structure/clash"
 	"quillmesh.dev/quillmesh/internal/core/structure/read"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
@@ -362,6 +363,9 @@ func (o *Ops) compareWords(ctx context.Context, edit docs.Edit, atBase review.Ra
 		if s == nil || !s.Outdated {
 			return
 		}
+	}
+	if view.Text.MayHaveValues() && clash.HasLeft(sheet.At(view.Text, view.Since), sheet.At(view.Text, view.At), atBase.From) {
+		to = from
 	}
 	result.State, result.Ack.Version = Outdated, a.Version
 	result.Current = &Wording{from, to, view.Text.Text(view.At, from, min(to, from+maxWording))}

@@ -50,7 +50,7 @@ func PairMoved(going, coming []string) []int {
 				continue
 			}
 			left -= len(bag) + len(other)
-			if like := 2 * float64(countShared(bag, other)) / float64(len(bag)+len(other)); like > best {
+			if like := likeness(bag, other); like > best {
 				partners[i], best = j, like
 			}
 		}
@@ -60,6 +60,14 @@ func PairMoved(going, coming []string) []int {
 	}
 	return partners
 }
+
+// AreUnlike reports whether two passages are long enough to be paired, and have too little in common for that.
+func AreUnlike(a, b string) bool {
+	first, second := sortedWords(a), sortedWords(b)
+	return min(len(first), len(second)) >= fewestAlike && likeness(first, second) <= leastLikeness
+}
+
+func likeness(a, b []string) float64 { return 2 * float64(countShared(a, b)) / float64(len(a)+len(b)) }
 
 func sortedWords(passage string) []string {
 	return slices.Sorted(strings.FieldsFuncSeq(passage, unicode.IsSpace))

@@ -200,6 +200,7 @@ func (im *importer) run(bytes []byte, hash hasher) (*Imported, error) {
 	recordRepeats(im.plan, read.RecordTargets(im.plan))
 	im.plan.SetValue(AllRecordedKey, "1")
 	changes.judgeNumbers(body)
+	changes.recordCitations()
 
 	suggestions, threads := changes.suggestions, comments.threads()
 	body.origin.LastRevision = max(body.origin.LastRevision, im.lastRevision)

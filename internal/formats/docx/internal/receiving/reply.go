@@ -85,14 +85,15 @@ type receiver struct {
 	translator *translating.Translator
 	surveyed   func() ([]*survey.Difference, error)
 
-	earlier []*review.Suggestion          // all theirs that are undecided
-	inParts map[string]*wordfile.Revision // see PendingInParts
-	stays   map[*review.Suggestion]bool
-	Made    []*review.Suggestion
-	moves   map[collate.Span]*move // by the new spans of their hunks
-	changes []*reading.Change      // of words, in order
-	groups  []review.Range         // of those
-	numbers int                    // given to suggestions
+	earlier      []*review.Suggestion          // all theirs that are undecided
+	inParts      map[string]*wordfile.Revision // see PendingInParts
+	stays        map[*review.Suggestion]bool
+	Made         []*review.Suggestion
+	moves        map[collate.Span]*move // by the new spans of their hunks
+	sharingWords map[collate.Span]bool  // likewise: those that share one with the hunk before
+	changes      []*reading.Change      // of words, in order
+	groups       []review.Range         // of those
+	numbers      int                    // given to suggestions
 	Received
 
 	isInDoubt     bool // their file may be another deal's, so its comments are held back

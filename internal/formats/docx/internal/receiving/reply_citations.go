@@ -2,14 +2,12 @@ package receiving
 
 import (
 	"slices"
-	"sort"
-	"strings"
 
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure/read"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
-	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/formats/docx/internal/reading"
 	"quillmesh.dev/quillmesh/internal/formats/docx/internal/writing"
 )
 
@@ -17,7 +15,7 @@ import (
 func (r *receiver) recordCitations() {
 	withNumbers := map[[3]int]*vocab.Tracked{}
 	for _, c := range r.changes {
-		if strings.ContainsAny(c.Tracked.Inserted.Text, "0123456789IVXLC") {
+		if reading.MayCite(&c.Tracked) {
 			withNumbers[[3]int{c.From, c.To, c.Tracked.Order}] = &c.Tracked
 		}
 	}
@@ -27,21 +25,10 @@ func (r *receiver) recordCitations() {
 	changes, accepted := r.withAllAccepted()
 	witnesses, growth := read.Open(accepted).Witnesses(), 0
 	for _, c := range changes {
-		tracked, from := withNumbers[[3]int{c.From, c.To, c.Order}], c.From+growth
-		to := from + c.Inserted.Len()
-		growth = to - c.To
-		for _, w := range witnesses[sort.Search(len(witnesses), func(i int) bool { return witnesses[i].To > from }):] {
-			if tracked == nil || w.From >= to {
-				break
-			}
-			if isRenumbered := w.From <= from; isRenumbered || !w.Disagrees { // Otherwise they may only have moved one that is now out of date.
-				place := sheet.Place{State: sheet.Firm, At: min(w.To, to) - from, Side: text.Left, Order: c.Order + len(tracked.Inserted.Objects)}
-				witness := sheet.Object{ID: r.plan.NewID(), Place: place}
-				r.plan.SetContent(witness.ID, w.Content)
-				tracked.Inserted.Objects = append(tracked.Inserted.Objects, witness)
-				slices.SortStableFunc(tracked.Inserted.Objects, func(a, b sheet.Object) int { return a.At - b.At })
-			}
+		if tracked := withNumbers[[3]int{c.From, c.To, c.Order}]; tracked != nil {
+			reading.AddWitnesses(r.plan, tracked, witnesses, c.From+growth)
 		}
+		growth += c.Inserted.Len() - (c.To - c.From)
 	}
 }
 

@@ -1,8 +1,11 @@
 package receiving
 
 import (
+	"cmp"
 	"slices"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/structure/clash"
@@ -20,6 +23,9 @@ type move struct {
 	joined   *move // another, with which it has turned out to share a hunk
 	isBroken bool  // some hunk of it cannot be suggested
 	changes  []*reading.Change
+
+	suggestions []string // see tieTheRest
+	words       string
 }
 
 func (m *move) whole() *move {
@@ -55,8 +61,10 @@ func movable(v *drafts.View, s collate.Span) (all []string) {
 }
 
 // pairMoves finds their moves, and returns their hunks with those joined that must be decided together: all that touch an end of a move,
-// and the tracked and untracked pieces of one struck or new paragraph. A joined hunk is untracked if any piece is.
+// and the tracked and untracked pieces of one word, or of one struck or new paragraph.
+// A joined hunk is untracked if any piece is.
 func (r *receiver) pairMoves(hunks []collate.Hunk) (joined []collate.Hunk) {
+	hunks, piecesOf := r.wholeRewritten(hunks)
 	var runs [][]collate.Hunk // of those that touch
 	for i, h := range hunks {
 		if i == 0 || hunks[i-1].Old.To < h.Old.From {
@@ -84,24 +92,64 @@ func (r *receiver) pairMoves(hunks []collate.Hunk) (joined []collate.Hunk) {
 			moves[run] = both
 		}
 	}
-	wasSent := map[collate.Span]bool{} // Their pending changes keep their extents.
+	wasSent := map[[3]int]bool{}  // Their pending changes keep their extents, if they come back as they went.
+	answersOurs := map[int]bool{} // by where a change of ours ends. Their rejection of that stays apart from what they track.
 	for _, c := range r.sentChanges() {
-		wasSent[c.Old] = wasSent[c.Old] || !r.isOurs(c.Revision.Author)
+		answersOurs[c.Old.To] = r.isOurs(c.Revision.Author)
+		wasSent[[3]int{c.Old.From, c.Old.To, c.New.Len()}] = !r.isOurs(c.Revision.Author)
 	}
-	r.moves = map[collate.Span]*move{}
+	isNew := func(h collate.Hunk) bool { return !wasSent[[3]int{h.Old.From, h.Old.To, h.New.Len()}] }
+	r.moves, r.sharingWords = map[collate.Span]*move{}, map[collate.Span]bool{}
 	for i, run := range runs {
 		if moves[i] == nil {
-			run = joinBy(run, func(a, b collate.Hunk) bool {
-				return r.areOneParagraph(a, b, whole(run)) && !wasSent[a.Old] && !wasSent[b.Old]
+			all := whole(run)
+			run = joinBy(piecesOf(run), func(a, b collate.Hunk) bool {
+				return a.Old.To == b.Old.From && (isNew(a) || isNew(b)) && r.areOneParagraph(a, b, all) || isNew(a) && isNew(b) && !answersOurs[b.Old.To] && r.shareAWord(a, b)
 			})
-		} else if !slices.ContainsFunc(run, func(h collate.Hunk) bool { return wasSent[h.Old] }) {
+		} else if slices.ContainsFunc(run, isNew) {
 			run = []collate.Hunk{whole(run)}
+		}
+		for k := 1; k < len(run); k++ {
+			if r.shareAWord(run[k-1], run[k]) {
+				r.sharingWords[run[k].New] = true
+			}
 		}
 		for _, h := range run {
 			joined, r.moves[h.New] = append(joined, h), moves[i].whole()
 		}
 	}
 	return joined
+}
+
+// wholeRewritten makes one hunk of each paragraph that has become quite another. A comparison finds a few common words even in
+// two that have only changed places, and so cuts up an end of a move. The function undoes that for a run.
+func (r *receiver) wholeRewritten(hunks []collate.Hunk) (widened []collate.Hunk, piecesOf func(run []collate.Hunk) []collate.Hunk) {
+	pieces := map[collate.Hunk][]collate.Hunk{}
+	for len(hunks) > 0 {
+		first, n := hunks[0], 1
+		both := collate.Hunk{Old: r.sent.ParagraphAround(first.Old.From), New: r.wording.ParagraphAround(first.New.From)}
+		for n < len(hunks) && hunks[n].Old.From <= both.Old.To {
+			n++
+		}
+		all := whole(hunks[:n])
+		isWithin := first.Old.From-both.Old.From == first.New.From-both.New.From && all.Old.To <= both.Old.To && both.Old.To-all.Old.To == both.New.To-all.New.To &&
+			(len(widened) == 0 || widened[len(widened)-1].Old.To <= both.Old.From && widened[len(widened)-1].New.To <= both.New.From)
+		if isWithin && all.By == 0 && rewrite.AreUnlike(both.Old.Of(r.sent.Words), both.New.Of(r.wording.Words)) {
+			widened, pieces[both] = append(widened, both), hunks[:n]
+		} else {
+			widened = append(widened, hunks[:n]...)
+		}
+		hunks = hunks[n:]
+	}
+	return widened, func(run []collate.Hunk) (all []collate.Hunk) {
+		for _, h := range run {
+			if pieces[h] == nil {
+				all = append(all, h)
+			}
+			all = append(all, pieces[h]...)
+		}
+		return all
+	}
 }
 
 // notInBoth leaves out the passages that one hunk only rewrites in their place. Among several hunks they may be a move.
@@ -148,6 +196,55 @@ func (r *receiver) areOneParagraph(a, b, run collate.Hunk) bool {
 		return run.From <= p.From && p.From < at && p.To < run.To
 	}
 	return (a.By == 0) != (b.By == 0) && (isWithin(r.sent, b.Old.From, run.Old) || isWithin(r.wording, b.New.From, run.New))
+}
+
+// shareAWord reports whether two hunks that touch, of which only one is tracked, would run two words together if they were decided differently.
+func (r *receiver) shareAWord(a, b collate.Hunk) bool {
+	joins := func(before, after string) bool {
+		last, _ := utf8.DecodeLastRuneInString(before)
+		first, _ := utf8.DecodeRuneInString(after)
+		return unicode.In(last, unicode.Letter, unicode.Digit) && unicode.In(first, unicode.Letter, unicode.Digit)
+	}
+	sent, wording := r.sent.Words, r.wording.Words
+	return a.Old.To == b.Old.From && (a.By == 0) != (b.By == 0) && (joins(a.Old.Of(sent), b.New.Of(wording)) || joins(a.New.Of(wording), b.Old.Of(sent)))
+}
+
+// tieTheRest ties the suggestions that are still apart, though they make one move or one word. They are listed while only some are accepted.
+func (r *receiver) tieTheRest(clusters []*cluster) {
+	var all []*move
+	for _, c := range clusters {
+		word := &move{}
+		for _, h := range c.wanted {
+			m := r.moves[h.New]
+			if m == nil && r.sharingWords[h.New] {
+				m = word
+			} else if m == nil {
+				continue
+			}
+			if m.suggestions == nil {
+				all = append(all, m)
+			}
+			m.words, m.suggestions = cmp.Or(m.words, h.Old.Of(r.agreed.Words)), append(m.suggestions, c.suggestions()...)
+		}
+	}
+	for _, m := range all {
+		if ids := slices.Compact(slices.Sorted(slices.Values(m.suggestions))); len(ids) > 1 {
+			clash.Tie(r.plan, ids, m.words)
+		}
+	}
+}
+
+// suggestions names those that make a cluster's changes, once it has been recorded or left as it was.
+func (c *cluster) suggestions() (ids []string) {
+	for _, made := range c.made {
+		ids = append(ids, made.Suggestion.ID)
+	}
+	for _, s := range c.earlier {
+		if c.isAsItWas && s.On == "" {
+			ids = append(ids, s.ID)
+		}
+	}
+	return ids
 }
 
 // losesOurLooks is true of a hunk that moves words which we have since formatted, linked or given another level. Their copy lacks that.

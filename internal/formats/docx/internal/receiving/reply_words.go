@@ -24,6 +24,7 @@ type cluster struct {
 	review.Range
 	pending, wanted []collate.Hunk
 	earlier         []*review.Suggestion
+	made            []*reading.Change
 	isShifted       bool // see joinAroundEnds
 	isAsItWas       bool
 	revised         map[collate.Hunk]*wordfile.Revision // see revisionIn
@@ -80,6 +81,7 @@ func (r *receiver) suggestWords() error {
 			r.replaced = append(r.replaced, r.rangeOf(h.Old))
 		}
 	}
+	r.tieTheRest(clusters)
 	return nil
 }
 
@@ -375,6 +377,7 @@ func (r *receiver) record(c *cluster, near []*review.Suggestion) {
 		made.Suggestion, changes = r.newSuggestion(by, ""), append(changes, made)
 		r.looks[made.Suggestion] = lookOf(r.wording, h.New)
 	}
+	c.made = changes
 	r.order(c, changes)
 	r.keepIdentities(slices.DeleteFunc(slices.Clone(changes), func(made *reading.Change) bool { return isNew[made] }), near)
 	groups := reading.GroupsOf(changes)
