@@ -2,7 +2,6 @@ package sheet
 
 import (
 	"iter"
-	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -108,30 +107,16 @@ func (s *Sheet) Paragraphs(from, to int) iter.Seq[Paragraph] {
 		if to-from > longestRead {
 			current = s.currentOfMany()
 		}
-		var looks lookCursor
-		for at, size := from, firstRead; at < length; at, size = at+size, min(2*size, longestRead) {
-			words, offset := s.Text(at, at+size), at
-			if !strings.Contains(words, "\n") {
-				continue
+		for end, look := range lineEnds(s.source, from, length) {
+			mark, _ := splitMark(look)
+			if !yield(Paragraph{start, end, current(mark)}) || end >= to {
+				return
 			}
-			looks.read(s.source.Runs(at, at+size), at)
-			for line := range strings.Lines(words) {
-				if offset += text.CountRunes([]byte(line)); !strings.HasSuffix(line, "\n") {
-					break
-				}
-				mark, _ := splitMark(looks.advanceTo(offset - 1))
-				if !yield(Paragraph{start, offset - 1, current(mark)}) || offset > to {
-					return
-				}
-				start = offset
-			}
+			start = end + 1
 		}
 		yield(Paragraph{start, length, s.current(s.storedEnd())})
 	}
 }
-
-// The text is searched for a \n in reads that double, from the first of these lengths to the second.
-const firstRead, longestRead = 256, 64 << 10
 
 func (s *Sheet) lineStart(at int) int {
 	for size := firstRead; at > 0; at, size = at-size, min(2*size, longestRead) {
@@ -141,27 +126,6 @@ func (s *Sheet) lineStart(at int) int {
 		}
 	}
 	return 0
-}
-
-// lookCursor gives the looks of rising offsets.
-type lookCursor struct {
-	runs  []text.Run
-	next  int // the first that has not been passed
-	start int // of that one
-}
-
-func (c *lookCursor) read(runs iter.Seq[text.Run], start int) {
-	c.runs, c.next, c.start = slices.AppendSeq(c.runs[:0], runs), 0, start
-}
-
-func (c *lookCursor) advanceTo(at int) text.Look {
-	for ; c.next < len(c.runs) && c.start+c.runs[c.next].Length <= at; c.next++ {
-		c.start += c.runs[c.next].Length
-	}
-	if c.next == len(c.runs) {
-		return ""
-	}
-	return c.runs[c.next].Look
 }
 
 // storedEnd has the IDs that any head gives the last paragraph, as a \n would.

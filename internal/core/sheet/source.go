@@ -14,17 +14,16 @@ func Live(d *text.Doc, version mesh.Vector) *Sheet {
 
 // At reads a version of a frozen document.
 func At(f *text.Frozen, version mesh.Vector) *Sheet {
-	return Open(frozen{stored{f, version}, f.Reader(version)})
+	return Open(frozen{stored{f, version}, f.Reader(version), f})
 }
 
 // AsOf is At, but its characters have only the paints of another version, which must be usable too.
 func AsOf(f *text.Frozen, version, painted mesh.Vector) *Sheet {
-	return Open(repainted{frozen{stored{f, version}, f.Reader(version)}, f, painted})
+	return Open(repainted{frozen{stored{f, version}, f.Reader(version), f}, painted})
 }
 
 type repainted struct {
 	frozen
-	text    *text.Frozen
 	painted mesh.Vector
 }
 
@@ -69,4 +68,5 @@ func (l live) Text(from, to int) string { return l.doc.Slice(l.version, from, to
 type frozen struct {
 	stored
 	*text.Reader
+	text *text.Frozen
 }

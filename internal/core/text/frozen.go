@@ -133,7 +133,8 @@ func (f *Frozen) leafLength(l *leaf, v *versionSet) (n int) {
 // placedLeaf is a leaf, and the range of a version's text that it holds.
 type placedLeaf struct {
 	*leaf
-	start, end int
+	start, end  int
+	block, rank int
 }
 
 // leavesFrom yields the leaves that end at an offset of the text at v, or later.
@@ -153,7 +154,7 @@ func (f *Frozen) leavesFrom(v *versionSet, from int) iter.Seq[placedLeaf] {
 				} else {
 					end = start + f.leafLength(l, v)
 				}
-				if end >= from && !yield(placedLeaf{l, start, end}) {
+				if end >= from && !yield(placedLeaf{l, start, end, rank, i}) {
 					return
 				}
 				start = end

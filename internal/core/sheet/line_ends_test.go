@@ -1,0 +1,50 @@
+package sheet_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/sheet/sheettest"
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// A frozen text finds its line feeds in place. A live one reads its words and its runs.
+func TestParagraphsAreTheSameHoweverTheyAreFound(t *testing.T) {
+	for seed := range uint64(10) {
+		r := rand.New(rand.NewPCG(seed, 3))
+		s := sheettest.Start(func(p *sheet.Plan) { p.Append(sheet.Words(strings.Repeat("Zoë 😀 shall pay the fee.\n", 1500), "")) })
+		change := func(p *sheet.Plan) {
+			switch at := r.IntN(p.Len() - 60); r.IntN(3) {
+			case 0:
+				p.SetProperty(at, "align", "right")
+			case 1:
+				p.Paint(at, at+r.IntN(p.Len()-at), "font", "Georgia")
+			default:
+				p.Replace(at, at+r.IntN(60), sheet.Words([]string{"", "é", "a\nb\n"}[r.IntN(3)], ""))
+			}
+		}
+		var versions []mesh.Vector
+		for range 40 {
+			s.Edit(0, change)
+			versions = append(versions, s.Docs[0].Version())
+		}
+		at := versions[r.IntN(len(versions))]
+		live, frozen := sheet.Live(s.Docs[0], at), sheet.At(s.Docs[0].FreezeFor(at), at)
+		plan := sheet.NewPlan(frozen, "ann:1", 1)
+		for range 5 {
+			change(plan)
+		}
+		planned := plan.Overlaid(func(int, int) []sheet.Span { return nil })
+		for _, from := range []int{0, r.IntN(live.Len()), live.Len()} {
+			same := func(a, b *sheet.Sheet) bool {
+				return slices.Equal(slices.Collect(a.Paragraphs(from, from+20_000)), slices.Collect(b.Paragraphs(from, from+20_000)))
+			}
+			if !same(frozen, live) || !same(plan.Sheet, planned) {
+				t.Errorf("seed %d: the paragraphs from %d on differ", seed, from)
+			}
+		}
+	}
+}
