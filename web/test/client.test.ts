@@ -115,13 +115,13 @@ test("a refusal is final", async (t) => {
 
 test("a read at another site includes every edit of the client's, and the next read includes that one", async (t) => {
   const first = await node(t, [200, { version: "v1" }], [200, { version: "v2" }], "hang up");
-  const second = await node(t, [200, {}], [200, { version: "v3" }], [200, {}]);
+  const second = await node(t, [200, { version: "v3" }], [200, {}]);
   const client = new Client({ urls: [first.url, second.url] });
   await client.edit("d", edit);
   await client.edit("d", edit);
   await client.read("d");
   await client.read("d");
-  assert.deepEqual(second.asked, ["/v1/docs/d?after=v1&to=0", "/v1/docs/d?after=v2", "/v1/docs/d?after=v3"]);
+  assert.deepEqual(second.asked, ["/v1/docs/d?fresh=true", "/v1/docs/d?after=v3"]);
 });
 
 test("after many unrelated edits one fresh read stands for them all", async (t) => {
