@@ -49,6 +49,9 @@ type Replaced map[uint64]uint32
 
 // With takes each change once, in any order.
 func (vs Values[V]) With(v Value[V], replaces []uint64, replaced Replaced) Values[V] {
+	if v.Void && v.Tentative { // It was never answered, and now never will be, so nobody counts on its narrowing anything.
+		return vs
+	}
 	if !v.Void {
 		for _, tag := range replaces {
 			replaced[tag] = max(replaced[tag], v.Depth)

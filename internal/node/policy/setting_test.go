@@ -119,9 +119,9 @@ func TestARefusedSettingNeverBinds(t *testing.T) {
 }
 
 // An approver adds a change and is cut off. Its maker is then revoked.
-func TestASettingThatOutlivesItsMakerOpensNothing(t *testing.T) {
+func TestASettingThatOutlivesItsMakerChangesNothing(t *testing.T) {
 	run(t, three, func(n *network) {
-		closed := access.Matter{Restricted: true}
+		closed := access.Matter{Restricted: true, Team: teamOf(auth.Editor, "ann")}
 		n.mustSetAcme("a1", closed, Fence{})
 		n.with(func() { n.cut["c1"] = true })
 		approver := n.lists["c1"]
@@ -138,7 +138,7 @@ func TestASettingThatOutlivesItsMakerOpensNothing(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		eve := &auth.Grant{Name: "eve", Role: auth.Editor, Docs: []string{"*"}}
 		for range 2 {
-			n.wantAcme(closed, true, three...)
+			n.wantAcme(closed, false, three...)
 			for name, l := range n.lists {
 				if l.Access().Decide(eve, access.Need{Roles: auth.Roles}, "acme.lease") == access.Allowed {
 					n.Errorf("%s lets eve in", name)
