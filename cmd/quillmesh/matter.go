@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"quillmesh.dev/quillmesh/client"
+	"quillmesh.dev/quillmesh/internal/core/text"
 )
 
 func init() {
@@ -121,7 +122,7 @@ func (f *matterFlags) applyTo(s client.MatterSettings) (client.MatterSettings, e
 
 // without gives a team that does not have a member, in any role.
 func without(team []client.TeamMember, who client.TeamMember) []client.TeamMember {
-	return slices.DeleteFunc(slices.Clone(team), func(m client.TeamMember) bool { return m.Name == who.Name && m.Group == who.Group })
+	return slices.DeleteFunc(slices.Clone(team), func(m client.TeamMember) bool { return text.HaveOneLogin(m.Name, who.Name) && m.Group == who.Group })
 }
 
 func printWaiting(sites []string, err error) error {

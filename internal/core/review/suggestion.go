@@ -224,7 +224,7 @@ func (t Text) Suggestions(page *Page, author string) (list []*Suggestion) {
 		kinds = text.KindsOf(openHead)
 	}
 	for head := range t.headsShownIn(page, kinds) {
-		if headerOf(head.Data).mode != Settle && (author == "" || page.authorOf(head) == author) && !t.isOrphan(head) &&
+		if headerOf(head.Data).mode != Settle && (author == "" || text.HaveOneLogin(page.authorOf(head), author)) && !t.isOrphan(head) &&
 			(page.Only == nil || page.Only(decodeSuggestion(head))) && page.takes(head) {
 			s := decodeSuggestion(head)
 			if list = append(list, s); page.MarkNames {

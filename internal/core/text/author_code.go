@@ -54,3 +54,6 @@ func hashName(name string) authorCode {
 func (a authorCode) isSame(b authorCode) bool {
 	return (a^b)&^isSigned == 0 || (a|b)&codeFlags == isSigned|mayBeSignature && (a^b)&^lowerHalf == 0
 }
+
+// HaveOneLogin reports whether two logins or signatures, in any case, are one person's or agent's.
+func HaveOneLogin(a, b string) bool { return strings.EqualFold(LoginOf(a), LoginOf(b)) }

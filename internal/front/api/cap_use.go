@@ -2,6 +2,7 @@ package api
 
 import (
 	"strings"
+	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/ops/tokens"
@@ -14,40 +15,39 @@ func (s *server) keepToVisibleUse(c *call, caps []listedCap) (err error) {
 	if c.who.access.SeesEveryCharge(reader) {
 		return nil
 	}
-	var byAgent map[string]int64
+	var byCap map[string]int64
 	for i := range caps {
 		listed, query := &caps[i], tokens.SpendQuery{Reader: reader, Caller: c.who.name()}
 		matter, isMatter := strings.CutPrefix(listed.ID, pool.MatterPrefix)
 		switch {
-		case listed.Day.IsZero(), listed.ID == pool.AgentPrefix+c.who.name(), isMatter && !c.who.access.WallsOffPartOf(reader, matter):
+		case listed.Day.IsZero(), strings.EqualFold(listed.ID, pool.AgentPrefix+c.who.name()), isMatter && !c.who.access.WallsOffPartOf(reader, matter):
 			continue
 		case isMatter:
 			query.Only.Matter = matter
-			byAgent, err = s.spentBy(&c.req, listed.Day, query) // Whoever is walled may ask about only one cap at a time.
-		case byAgent == nil:
-			byAgent, err = s.spentBy(&c.req, listed.Day, query)
+			byCap, err = s.spentUnderCaps(c, listed.Day, query) // Whoever is walled may ask about only one cap at a time.
+		case byCap == nil:
+			byCap, err = s.spentUnderCaps(c, listed.Day, query)
 		}
 		if err != nil {
 			return err
 		}
-		listed.Used, listed.Partial = s.usedUnder(listed.ID, byAgent), true
+		listed.Used, listed.Partial = byCap[listed.ID], true
 	}
 	return nil
 }
 
-// usedUnder passes over the charges that have no agent's name.
-func (s *server) usedUnder(id string, byAgent map[string]int64) (used int64) {
-	if agent, isAgent := strings.CutPrefix(id, pool.AgentPrefix); isAgent && id != pool.EachAgent {
-		return byAgent[agent]
-	}
+// spentUnderCaps adds up the charges that a query picks under the ID of each cap. It passes over those that have no agent's name.
+func (s *server) spentUnderCaps(c *call, day time.Time, query tokens.SpendQuery) (map[string]int64, error) {
+	byAgent, err := s.spentBy(&c.req, day, query)
+	delete(byAgent, "")
+	rights, byCap := s.policy.Access(), map[string]int64{}
 	for agent, spent := range byAgent {
-		switch {
-		case agent == "":
-		case id != pool.EachAgent:
-			used += spent
-		case s.policy.Access().Cap(pool.AgentPrefix+agent).Limit == tokens.NoLimit:
-			used = max(used, spent)
+		own := rights.AgentsCap(agent)
+		byCap[own] += spent
+		byCap[pool.MatterPrefix+query.Only.Matter] += spent
+		if rights.Cap(own).Limit == tokens.NoLimit {
+			byCap[pool.EachAgent] = max(byCap[pool.EachAgent], byCap[own])
 		}
 	}
-	return used
+	return byCap, err
 }

@@ -68,16 +68,13 @@ func (s *server) capIn(c *call) (id string, err error) {
 	} else if !isAgent {
 		err = problem.New(problem.BadRequest, "a cap's ID must be agent:NAME, agent:* or matter:ID")
 	} else if id != pool.EachAgent {
-		err = s.checkMaySpend(agent)
+		id, err = s.policy.Access().AgentsCap(agent), s.checkMaySpend(text.LoginOf(agent))
 	}
 	return id, cmp.Or(err, s.require(wire.Caps))
 }
 
 // checkMaySpend refuses a name under which nobody could ever spend, lest a cap on it be thought to bind.
 func (s *server) checkMaySpend(agent string) error {
-	if login := text.LoginOf(agent); login != agent {
-		return problem.New(problem.BadRequest, "that author spends under the name in brackets: cap agent:%s", login)
-	}
 	if err := auth.CheckName(agent); err != nil && s.Verifier != nil {
 		return problem.New(problem.BadRequest, "%v", err)
 	}
@@ -92,7 +89,7 @@ func (c *call) checkCapOf(id string) error {
 	if matter, isMatter := strings.CutPrefix(id, pool.MatterPrefix); isMatter {
 		return c.checkSpendOf(matter)
 	}
-	if id == pool.AgentPrefix+c.who.name() {
+	if strings.EqualFold(id, pool.AgentPrefix+c.who.name()) {
 		return nil
 	}
 	return c.checkSpendOf("")

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/front/gateway"
 	"quillmesh.dev/quillmesh/internal/identity/access"
 	"quillmesh.dev/quillmesh/internal/identity/latest"
@@ -167,6 +168,9 @@ func (s *server) setMatter(c *call) error {
 	}
 	if request == nil { // That is what a program sends when it has lost its value.
 		return problem.New(problem.BadRequest, "the body must be an object, with all the matter's settings")
+	}
+	for i, member := range request.Team {
+		request.Team[i].Name = text.LoginOf(member.Name)
 	}
 	m := access.Matter{Title: request.Title, Client: request.Client, Team: request.Team, Restricted: request.Restricted != nil && *request.Restricted}
 	if request.Providers != nil {

@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 
+	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/ops/docs"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
@@ -17,7 +18,7 @@ func (c *call) me() (string, error) {
 		return c.who.name(), nil
 	}
 	q := c.query()
-	return q.Get("author"), cmp.Or(q.err, checkPerson("author", q.Get("author")))
+	return text.LoginOf(q.Get("author")), cmp.Or(q.err, checkPerson("author", q.Get("author")))
 }
 
 // knownMe is me, for a request that cannot do without.

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/identity/access"
 	"quillmesh.dev/quillmesh/internal/identity/auth"
 	"quillmesh.dev/quillmesh/internal/node/policy"
@@ -79,7 +80,7 @@ func (s *server) share(c *call) error {
 	}
 	rule := access.Rule{ID: c.r.PathValue("id"), Doc: c.doc, Role: request.Role, Filing: s.policy.Access().FilingOf(c.doc)}
 	if name := strings.TrimSpace(request.Name); name != "" {
-		rule.Names = []string{name}
+		rule.Names = []string{text.LoginOf(name)}
 	}
 	if request.Group != "" {
 		rule.Groups = []string{request.Group}
@@ -102,6 +103,9 @@ func (s *server) raiseWall(c *call) error {
 	var request wallRequest
 	if err := s.decode(c, &request); err != nil {
 		return err
+	}
+	for i, name := range request.Names {
+		request.Names[i] = text.LoginOf(name)
 	}
 	rule := access.Rule{Docs: request.Docs, Names: request.Names, Groups: request.Groups, Reason: request.Reason}
 	weight := min(rule.Weight(), heaviestUnderWay)

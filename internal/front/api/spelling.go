@@ -8,7 +8,7 @@ import (
 )
 
 // spelledAsKnown gives a share the spelling of the one person or group that it can mean, among those that have signed in.
-// A share is matched exactly, since a provider's names for two people may differ only in their case.
+// A group is matched exactly, since a provider's names for two groups may differ only in their case.
 func (s *server) spelledAsKnown(share access.Rule) (access.Rule, error) {
 	typed := access.Subjects(share.Names, share.Groups)
 	for _, earlier := range s.policy.Access().Find(share.Doc, share.ID) { // A retry must get the same terms.

@@ -1,7 +1,6 @@
 package access
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -38,7 +37,7 @@ type Matter struct {
 	Providers     []string // nil allows all
 }
 
-// TeamMember is a name or a group on a team. Its spelling counts, as in a share.
+// TeamMember is a name or a group on a team. A name may be in any case, but a group's spelling counts, as in a share.
 type TeamMember struct {
 	Name  string    `json:"name,omitzero" jsonschema:"a person or an agent"`
 	Group string    `json:"group,omitzero" jsonschema:"or a group"`
@@ -83,7 +82,12 @@ func (m TeamMember) check() error {
 	return auth.CheckName(m.Name)
 }
 
-func (m TeamMember) subject() subject { return subject{cmp.Or(m.Name, m.Group), m.Name == ""} }
+func (m TeamMember) subject() subject {
+	if m.Name != "" {
+		return person(m.Name)
+	}
+	return subject{m.Group, true}
+}
 
 // Equal compares everything.
 func (m Matter) Equal(other Matter) bool {

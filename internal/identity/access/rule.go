@@ -123,8 +123,9 @@ func subjectsOf(g *auth.Grant) []subject {
 	return Rule{Names: []string{g.Name}, Groups: g.Groups}.subjects()
 }
 
-// isFor is for a share, in which the spelling counts.
+// isFor is for a share, in which a group's spelling counts.
 func (r Rule) isFor(g *auth.Grant) bool {
 	inGroup := func(name string) bool { return slices.Contains(g.Groups, name) }
-	return slices.Contains(r.Names, g.Name) || slices.ContainsFunc(r.Groups, inGroup)
+	isNamed := func(name string) bool { return strings.EqualFold(name, g.Name) }
+	return slices.ContainsFunc(r.Names, isNamed) || slices.ContainsFunc(r.Groups, inGroup)
 }

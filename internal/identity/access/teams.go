@@ -19,7 +19,7 @@ type Seat = seat
 
 // SeatsOf gives those by which RoleOn could give somebody a role.
 func SeatsOf(name string, groups []string) []Seat {
-	seats := []Seat{seatOf(subject{name, false})}
+	seats := []Seat{seatOf(person(name))}
 	for _, group := range groups {
 		seats = append(seats, seatOf(subject{group, true}))
 	}
@@ -45,7 +45,7 @@ func teamLevel(values latest.Values[terms], name string, groups []string) level 
 	}
 	least := mayEdit
 	for _, v := range values {
-		given := v.Is.levelOf(seatOf(subject{name, false}))
+		given := v.Is.levelOf(seatOf(person(name)))
 		for i := 0; i < len(groups) && given < mayEdit; i++ {
 			given = max(given, v.Is.levelOf(seatOf(subject{groups[i], true})))
 		}
@@ -78,7 +78,7 @@ func (s *settings) teamsOf(name string, groups []string) (matters []string) {
 			}
 		}
 	}
-	add(subject{name, false})
+	add(person(name))
 	for _, group := range groups {
 		add(subject{group, true})
 	}

@@ -56,7 +56,10 @@ func (o *Ops) comment(ctx context.Context, c Comment) (docs.Ack, error) {
 }
 
 func (o *Ops) commentHere(ctx context.Context, c Comment) (ack docs.Ack, err error) {
-	edit := docs.Edit{Doc: c.Doc, ID: c.ID, Author: c.Author, Base: c.Base, Digest: c.digest(), Mentions: c.Mentions}
+	edit := docs.Edit{Doc: c.Doc, ID: c.ID, Author: c.Author, Base: c.Base, Digest: c.digest()}
+	for _, name := range c.Mentions { // The comment lists them as they were given, and followers are known by their logins.
+		edit.Mentions = append(edit.Mentions, text.LoginOf(name))
+	}
 	remark := review.Remark{ID: c.ID, Author: c.Author, UnixMS: o.node.StampMS(), Text: c.Text, External: c.External, Mentions: c.Mentions}
 	if c.ReplyTo == "" {
 		return o.record(ctx, edit, func(view *replica.Reading, edit *docs.Edit) error {

@@ -48,8 +48,12 @@ type backlog struct {
 	hostedAt time.Time
 }
 
+// rules is raised with each change to what a word or another term is, so that indexes are made again.
+const rules = 1
+
 // bookmark is what a backlog keeps across a restart.
 type bookmark struct {
+	Rules int // by which the shard's entries were made
 	// Secret tells the shard from that of another cluster. It is zero until the shard has been looked at.
 	Secret [2]uint64
 	Place  change.Place
@@ -105,7 +109,7 @@ type sighting struct {
 func (b *backlog) restore(saved []byte) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if json.Unmarshal(saved, &b.bookmark) != nil {
+	if json.Unmarshal(saved, &b.bookmark) != nil || b.Rules != rules {
 		b.bookmark = bookmark{}
 	}
 	for _, doc := range b.Waiting {
@@ -122,6 +126,7 @@ func (b *backlog) unsaved() []byte {
 		return nil
 	}
 	mark := b.bookmark
+	mark.Rules = rules
 	mark.Waiting, b.isSaved, b.isShort = slices.Collect(maps.Keys(b.waiting)), true, false
 	saved, _ := json.Marshal(mark) // It has nothing that JSON lacks.
 	return saved

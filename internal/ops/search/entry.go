@@ -10,6 +10,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/change"
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/formats/words"
 	"quillmesh.dev/quillmesh/internal/node/index"
 	"quillmesh.dev/quillmesh/internal/node/memory"
@@ -102,10 +103,10 @@ func awaitedIn(thread *review.Comment) map[string]bool {
 	names := map[string]bool{}
 	for _, remark := range append([]review.Remark{thread.Remark}, thread.Replies...) {
 		for _, name := range remark.Mentions {
-			names[change.Fold(name)] = true
+			names[change.Fold(text.LoginOf(name))] = true
 		}
 		if !remark.IsFromFile() {
-			delete(names, change.Fold(remark.Author.Name))
+			delete(names, change.Fold(text.LoginOf(remark.Author.Name)))
 		}
 	}
 	return names

@@ -6,6 +6,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/core/replica"
+	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/node/loop"
@@ -73,4 +74,9 @@ func (o *Ops) capUseHere(ctx context.Context, q capsOn) (all pool.CapUse, _ erro
 		all.Add(*parts[i])
 	}
 	return all, err
+}
+
+// spenderIn says whose budget and cap a hold counts against. Without security, its holder may be a signature.
+func (o *Ops) spenderIn(doc string, holder Holder) pool.Spender {
+	return pool.SpenderOf(doc, o.node.Board().Caps.Spelling(text.LoginOf(holder.Name)))
 }

@@ -11,6 +11,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/core/replica"
+	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/identity/auth"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node"
@@ -42,6 +43,9 @@ func (q SpendQuery) Row(charge Charge, count int64) (key spend.Key, sum spend.Ch
 		Doc: cmp.Or(q.Only.Doc, key.Doc), Agent: cmp.Or(q.Only.Agent, key.Agent), Model: cmp.Or(q.Only.Model, key.Model),
 		Matter: cmp.Or(q.Only.Matter, key.Matter), For: key.For,
 	}
+	if text.HaveOneLogin(only.Agent, key.Agent) {
+		only.Agent = key.Agent
+	}
 	return key, spend.Charges{Tokens: charge.Tokens, Count: count, AreMeasured: charge.Call != "", Counts: charge.Counts, Money: charge.Money()}, key == only
 }
 
@@ -51,7 +55,7 @@ var errFiltersHidden = problem.New(problem.Forbidden, "some of these charges are
 // hiddenRow is Row for charges that are kept from the reader. The answer never depends on their agent or their model,
 // except that an agent may know its own total.
 func (q SpendQuery) hiddenRow(charge Charge, count int64) (sum spend.Charges, wanted bool, _ error) {
-	picksOthers := q.Only.Model != "" || q.Only.Agent != "" && q.Only.Agent != q.Caller
+	picksOthers := q.Only.Model != "" || q.Only.Agent != "" && !text.HaveOneLogin(q.Only.Agent, q.Caller)
 	if picksOthers {
 		q.Only.Agent, q.Only.Model = "", ""
 	}
