@@ -21,7 +21,9 @@ type Request struct {
 	Model   string  // Owe: the model that is to be called.
 	For     string  // Owe: as in Details.
 	Counts  Counts  // ReportUsage: likewise. They are zero if the usage is unknown.
-	Limits  Limits  // SetBudget.
+	// Unpriced says, in a ReportUsage, that the provider billed the call at other rates than its model's.
+	Unpriced bool
+	Limits   Limits // SetBudget.
 
 	arrived      mesh.Instant
 	matterInName CapKey
@@ -239,7 +241,7 @@ func (a *Account) price(v Inputs, day Day, req Request) (p price) {
 		switch isRefiled := req.Spender.matter != 0 && p.op.spender.matter != 0 && req.Spender.matter != p.op.spender.matter; {
 		case isRefiled && req.Tokens > c.tokens:
 			// A charge is in one matter, and only the present matter's cap can allow more than was held. The hold's matter gets its tokens back.
-			p.op.Extension = withoutDetails(p.op.Extension)
+			p.op.Extension = without(p.op.Extension, fieldUnixMS, fieldRatesKnown)
 		case isRefiled:
 			req.Spender.matter = p.op.spender.matter // A refiling moves no hold.
 		}

@@ -147,6 +147,9 @@ func (a *Account) priceDebt(v Inputs, day Day, req Request, d *debt) (p price) {
 	default:
 		p.op = d.about(opReport)
 		p.op.spender = req.asEnded(d.spender)
+		if req.Unpriced {
+			p.op.Extension = without(p.op.Extension, fieldInputRate, fieldRatesKnown)
+		}
 		p.needs[today] = a.coverable(v, day, req, d)
 		p.op.Tokens = min(req.Tokens, d.tokens) + p.needs[today]
 		p.op.at, p.op.overrun = expires, req.Tokens-p.op.Tokens

@@ -126,10 +126,10 @@ func fieldsOf(e wire.Extension) iter.Seq2[protowire.Number, fieldValue] {
 	}
 }
 
-// withoutDetails keeps the other fields of an extension.
-func withoutDetails(e wire.Extension) (rest wire.Extension) {
+// without takes a run of fields out of an extension.
+func without(e wire.Extension, first, last protowire.Number) (rest wire.Extension) {
 	for field, v := range fieldsOf(e) {
-		if field > fieldRatesKnown {
+		if field < first || field > last {
 			rest += wire.Extension(append(protowire.AppendTag(nil, field, v.kind), v.bytes...))
 		}
 	}
@@ -138,7 +138,7 @@ func withoutDetails(e wire.Extension) (rest wire.Extension) {
 
 // WithDetails adds to what the op has. One that makes no charge, now or later, keeps none, and a charge that has its hold's keeps those.
 func (op Op) WithDetails(e wire.Extension) Op {
-	if op.kind == opHold || op.kind == opOwe || op.kind == opReport || op.kind == opCharge && op.Tokens > 0 && withoutDetails(op.Extension) == op.Extension {
+	if op.kind == opHold || op.kind == opOwe || op.kind == opReport || op.kind == opCharge && op.Tokens > 0 && without(op.Extension, fieldUnixMS, fieldRatesKnown) == op.Extension {
 		op.Extension += e
 	}
 	return op

@@ -174,6 +174,10 @@ type anthropicUsage struct {
 	CacheWrite int64  `json:"cache_creation_input_tokens"`
 	CacheRead  int64  `json:"cache_read_input_tokens"`
 	Output     *int64 `json:"output_tokens"`
+
+	Tier    jsontext.Value `json:"service_tier"`
+	Region  jsontext.Value `json:"inference_geo"`
+	Written jsontext.Value `json:"cache_creation"`
 }
 
 // stopDetails say why a model declined.
@@ -189,6 +193,7 @@ func (d stopDetails) isUnbilled() bool {
 
 type anthropicMeter struct {
 	stopped                              stopDetails
+	tariff                               tariff
 	input, cacheWrite, cacheRead, output int64
 	counted, ended                       bool // the output has been counted since the start; and for the last time
 	thoughts                             []thought
@@ -198,6 +203,7 @@ type anthropicMeter struct {
 
 func (m *anthropicMeter) add(u anthropicUsage) {
 	m.input, m.cacheWrite, m.cacheRead = max(m.input, u.Input), max(m.cacheWrite, u.CacheWrite), max(m.cacheRead, u.CacheRead)
+	m.tariff = tariff{nameIn(u.Tier), nameIn(u.Region), cacheLifeIn(u.Written)}.or(m.tariff)
 	if u.Output != nil {
 		m.output = max(m.output, *u.Output)
 	}
@@ -265,7 +271,7 @@ func (m *anthropicMeter) event(data []byte) step {
 }
 
 func (m *anthropicMeter) reading() reading {
-	read := reading{worked: m.worked, answered: m.answered, thoughts: m.thoughts, onlyReasoning: len(m.thoughts) > 0 && !m.answered}
+	read := reading{tariff: m.tariff, worked: m.worked, answered: m.answered, thoughts: m.thoughts, onlyReasoning: len(m.thoughts) > 0 && !m.answered}
 	if m.counted && m.ended && max(m.input, m.cacheWrite, m.cacheRead) <= maxTokens {
 		read.count(m.input+m.cacheWrite+m.cacheRead, m.output, 0)
 		read.cached, read.unbilled = cached{Read: m.cacheRead, Write: m.cacheWrite}, m.stopped.isUnbilled()

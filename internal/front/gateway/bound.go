@@ -35,6 +35,7 @@ const (
 type bounded struct {
 	body          []byte // what the provider is sent
 	model         string
+	asked         tariff
 	streamed      bool
 	usageUnasked  bool // the gateway has asked for the stream's usage, and the agent has not
 	capSupplied   bool // by the gateway
@@ -85,6 +86,7 @@ func (d *Dialect) bound(body []byte) (b bounded, err error) {
 	if b.model == "" || len(b.model) > maxModelName {
 		return b, problem.New(problem.BadRequest, "model must be a name of 1 to %d bytes", maxModelName)
 	}
+	b.asked = tariffAskedIn(f)
 	b.input += framingTokens + int64(len(b.body)+normalGrowth(b.body))
 	return b, nil
 }

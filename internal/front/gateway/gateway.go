@@ -341,6 +341,7 @@ func (c *call) end(read reading) {
 	debt := c.debt
 	if o.name == reported {
 		debt.Counts = read.counts()
+		debt.Unpriced = !read.tariff.or(c.asked).isUsual(debt.Counts.CacheWrite)
 	}
 	saved := make(chan struct{})
 	go func() {

@@ -145,6 +145,7 @@ func (m *openAIMeter) take(data []byte) (onlyUsage bool) {
 			Delta   jsontext.Value `json:"delta"`
 			Finish  any            `json:"finish_reason"`
 		} `json:"choices"`
+		Tier  jsontext.Value `json:"service_tier"`
 		Usage *struct {
 			Prompt     *int64         `json:"prompt_tokens"`
 			Completion *int64         `json:"completion_tokens"`
@@ -158,6 +159,7 @@ func (m *openAIMeter) take(data []byte) (onlyUsage bool) {
 	if json.Unmarshal(data, &answer, lenient) != nil {
 		return false
 	}
+	m.read.tariff = tariff{tier: nameIn(answer.Tier)}.or(m.read.tariff)
 	for _, choice := range answer.Choices {
 		m.note(choice.Message)
 		m.note(choice.Delta)

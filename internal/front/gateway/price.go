@@ -20,6 +20,7 @@ type reading struct {
 	counted       bool
 	input, output int64
 	cached        cached // the part of the input
+	tariff        tariff // as far as the answer says
 	worked        bool   // the model has begun some output, if only reasoning
 	answered      bool   // it has shown words, or called a tool
 	turnedAway    bool   // the provider gave an error by which it refuses a call

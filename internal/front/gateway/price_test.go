@@ -189,3 +189,24 @@ func TestACallThatWasNeverWhollySentIsFree(t *testing.T) {
 		t.Errorf("charged %d, and told %s", d.charged, told)
 	}
 }
+
+func TestTheTermsThatAnAnswerGivesCountBeforeThoseAskedFor(t *testing.T) {
+	const written = `"input_tokens":1,"output_tokens":1,"cache_creation_input_tokens":9,`
+	for _, c := range []struct {
+		dialect *Dialect
+		answer  string
+		isUsual bool
+	}{
+		{OpenAI, `{"service_tier":"default","usage":{"prompt_tokens":1,"completion_tokens":1}}`, true},
+		{OpenAI, `{"service_tier":"priority","usage":{"prompt_tokens":1,"completion_tokens":1}}`, false},
+		{Responses, `{"service_tier":"default","usage":{"input_tokens":1,"output_tokens":1}}`, true},
+		{Anthropic, `{"usage":{` + written + `"service_tier":"standard","cache_creation":{"ephemeral_5m_input_tokens":9,"ephemeral_1h_input_tokens":0}}}`, true},
+		{Anthropic, `{"usage":{` + written + `"service_tier":"standard","cache_creation":{"ephemeral_1h_input_tokens":9}}}`, false},
+	} {
+		m := c.dialect.newMeter(bounded{})
+		m.whole([]byte(c.answer))
+		if read := m.reading(); read.tariff.or(tariff{tier: "priority"}).isUsual(read.counts().CacheWrite) != c.isUsual {
+			t.Errorf("%s is read as %+v", c.answer, read.tariff)
+		}
+	}
+}

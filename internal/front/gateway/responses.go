@@ -201,6 +201,7 @@ func (m *responsesMeter) whole(body []byte) {
 	var response struct {
 		Status string         `json:"status"`
 		Output jsontext.Value `json:"output"`
+		Tier   jsontext.Value `json:"service_tier"`
 		Usage  struct {
 			Input   *int64         `json:"input_tokens"`  // includes the cached tokens
 			Output  *int64         `json:"output_tokens"` // includes the reasoning tokens
@@ -221,7 +222,7 @@ func (m *responsesMeter) whole(body []byte) {
 	usage, isRunning := response.Usage, response.Status == "queued" || response.Status == "in_progress"
 	if !isRunning && usage.Input != nil && usage.Output != nil {
 		m.read.count(*usage.Input, *usage.Output, usage.Total)
-		m.read.cached = cachedIn(usage.OfInput)
+		m.read.cached, m.read.tariff.tier = cachedIn(usage.OfInput), nameIn(response.Tier)
 		m.read.onlyReasoning = usage.Details.Reasoning == *usage.Output
 	}
 }

@@ -23,6 +23,7 @@ type ModelCall struct {
 	Model      string
 	OnBehalfOf string // as pool.Details.For
 	Counts     Counts // of its report, if the provider gave a usage
+	Unpriced   bool   `json:",omitempty"` // of its report: see pool.Request
 }
 
 // Counts are a model call's tokens, by kind.
@@ -65,7 +66,7 @@ func (o *Ops) callStepHere(ctx context.Context, step callStep) (reservation stri
 	if step.Kind == pool.Owe {
 		request.For = step.OnBehalfOf
 	} else if step.Kind == pool.ReportUsage {
-		request.Counts = step.Counts
+		request.Counts, request.Unpriced = step.Counts, step.Unpriced
 	}
 	if step.Kind != pool.Owe {
 		_, err := o.node.Ask(ctx, mesh.ShardOf(step.Doc), &replica.PoolRequest{Request: request})
