@@ -105,6 +105,14 @@ func (l serviceLog) MuchNearer(site, than mesh.Site) bool {
 	return h.Dependable(site) && !l.r.peers.Of(site).Saving && (!h.Dependable(than) || h.RoundTrip(than) > h.RoundTrip(site)*5/4+5*time.Millisecond)
 }
 
+func (l serviceLog) EndOfOwnLog(site mesh.Site) (seq uint64, askedAt mesh.Instant, isKnown bool) {
+	last := l.r.sleep.answers[site]
+	if last.status == nil || last.status.View != l.r.view.Current().Ballot {
+		return 0, 0, false
+	}
+	return last.status.Held[site], last.sentAt, true
+}
+
 func (l serviceLog) HasSyncedItsOwn(site mesh.Site) bool {
 	return l.r.logs.VoteOf(site)[site] >= l.r.state.Applied()[site]
 }

@@ -54,6 +54,8 @@ type Log interface {
 	MuchNearer(site, than mesh.Site) bool
 	// HasRecentNews reports whether both other sites have lately been heard to work in this view.
 	HasRecentNews() bool
+	// EndOfOwnLog is how many entries another site had logged when it last answered a probe in this view, and when that probe was sent.
+	EndOfOwnLog(mesh.Site) (seq uint64, askedAt mesh.Instant, isKnown bool)
 	// HasSyncedItsOwn reports whether another site has voted for all of its entries that are applied here.
 	HasSyncedItsOwn(mesh.Site) bool
 	// SureAfter reports whether every entry that was committed by that moment is applied here.
@@ -147,6 +149,8 @@ type Service struct {
 	term        termState
 	history     *history.Keeper
 	nominatedAt mesh.Moment
+
+	logEnds [mesh.Sites]logEnd // see Closed
 }
 
 // call is a request on its way to an answer.

@@ -39,6 +39,7 @@ type rig struct {
 	replaced bool        // it follows a view that it has not installed
 	changing bool        // its view may yet change
 	voted    mesh.Vector // by another site
+	logged   mesh.Vector // by each other site, as it tells a probe
 	appended []*entry.Entry
 	answers  map[any]Answer
 }
@@ -63,6 +64,10 @@ func (r *rig) MayChangeView() bool                   { return r.changing }
 
 func (r *rig) AcknowledgedBefore(entries mesh.Vector, _ *mesh.Vector) (mesh.Vector, bool) {
 	return entries.Join(r.voted), true
+}
+
+func (r *rig) EndOfOwnLog(site mesh.Site) (uint64, mesh.Instant, bool) {
+	return r.logged[site], r.clock, true
 }
 
 func (r *rig) Slow() mesh.SiteSet { return 0 }
