@@ -68,6 +68,9 @@ func (s *server) serveAudited(as action, c *call, serve func(*call) error) error
 	}
 	err := serve(c)
 	switch recorded := c.announce == nil; {
+	case err == nil && recorded && c.isRepeat: // Otherwise the log's last word on a setting could be one that has been replaced.
+		c.detail = strings.TrimSpace(string(as)+" "+c.detail) + ": a repeat of an earlier request, and no new change"
+		_ = s.audit.SaveAnywhere(c.record(outcomeAction), essentialWait)
 	case err == nil && !(c.reads && c.out.lapse != nil):
 		c.announceOnce()
 	case c.reads || c.needs.open():
@@ -115,7 +118,7 @@ func (c *call) announceWithin(patience time.Duration) error {
 	return announce(patience)
 }
 
-// recordQuoting is for an answer to an edit that shows some of a document's words.
+// recordQuoting is for an answer to an edit or a search that shows some of a document's words.
 func (s *server) recordQuoting(c *call, doc string) error {
 	r := c.record(opens)
 	r.Doc = doc

@@ -44,6 +44,8 @@ type call struct {
 	isEssential bool // it goes on though this node's disk fails, so another's must take its record
 	// reads says that the record is of a read, so that the answer must not go without it.
 	reads bool
+	// isRepeat says that an earlier copy of the request made the change.
+	isRepeat bool
 	// issued is the credential that the call has made, for the same record.
 	issued *auth.Credential
 }

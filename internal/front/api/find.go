@@ -4,7 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"quillmesh.dev/quillmesh/internal/ops/search"
+	"quillmesh.dev/quillmesh/internal/problem"
 )
 
 type findAnswer struct {
@@ -21,6 +24,8 @@ var findParameters = append(slices.Clone(listParameters),
 // hitBytes is about the most that a hit takes in memory.
 const hitBytes = 4096
 
+var errSearchUnrecorded = problem.New(problem.Overloaded, "no disk has taken the audit record of this search: ask again, at any site")
+
 func (s *server) find(c *call) error {
 	q := c.query()
 	query := search.Query{Scope: c.scopeOf(q.matter(), q.Get("after"), q.pageSize()), Words: q.Get("q")}
@@ -33,6 +38,13 @@ func (s *server) find(c *call) error {
 	}
 	if err != nil {
 		return err
+	}
+	var records errgroup.Group
+	for _, hit := range hits.List { // Each shows some of a document's words.
+		records.Go(func() error { return s.recordQuoting(c, hit.Doc) })
+	}
+	if records.Wait() != nil {
+		return errSearchUnrecorded
 	}
 	stale := c.stale() // This waits for the audit record, and a wall may come meanwhile.
 	return c.reply(findAnswer{slices.DeleteFunc(hits.List, func(h search.Hit) bool { return !c.who.sees(h.Doc) }), hits.Next, hits.Partial || c.isLongStale(), stale})

@@ -228,6 +228,7 @@ func (c *call) changePolicySetting(request policy.Request) (admin.PolicyOutcome,
 
 func (c *call) replyWaiting(outcome admin.PolicyOutcome) error {
 	c.setETag(outcome.Version)
+	c.isRepeat = outcome.Repeated
 	return c.reply(waitingAnswer{outcome.WaitingSites})
 }
 
