@@ -45,3 +45,11 @@ test("but for those forms, any replacement reads as it was typed", () => {
     assert.deepEqual(changesOf(text, words, words), []);
   }
 });
+
+test("a word with an optional hyphen is found whole, and its halves are no whole words", () => {
+  const text = "the cur\u00adrent tenant’s";
+  const find = (words: string) => patternOf({ words, matchCase: false, wholeWords: true }).exec(text)?.[0];
+  assert.deepEqual(["current", "rent", "cur"].map(find), ["cur\u00adrent", undefined, undefined]);
+  const search = { words: "current tenant's", matchCase: false, wholeWords: false };
+  assert.equal(applyAll(text, replacing(search, text.slice(4), 4, "former tenant's")), "the former tenant’s");
+});

@@ -39,7 +39,7 @@ func (s Source) keyOf(words string, matchCase bool) [sha256.Size]byte {
 // Note takes any answer about a text of some length. It keeps those that list all the matches in the whole of it.
 func (m Memo) Note(s Source, length int, q Question, a Answer) {
 	matches := a.Found.Matches
-	if len(matches) == 0 || len(matches) < a.Found.Total || q.From > 0 || q.To < length {
+	if len(matches) == 0 || len(matches) < a.Found.Total || q.From > 0 || q.To < length || text.IndexInvisible([]byte(q.Search.Words)) >= 0 {
 		return
 	}
 	// A search skips what overlaps a match, and a quotation does not. Each of its line ends may be two characters.

@@ -46,12 +46,26 @@ func plainly(chars []rune) (plain []rune, offsets []int) {
 	return plain, append(offsets, len(chars))
 }
 
+const invisibles = "\u00ad\u200b"
+
+// occurrences is for a quotation if they may overlap, and otherwise for a search, which passes over what is invisible.
 func occurrences(chars, words []rune, overlapping bool, from, to int) (found []Match) {
 	chars, offsets := plainly(chars[from:max(from, to)])
 	words, _ = plainly(words)
+	ends, isInvisible := slices.Clone(offsets[1:]), func(r rune) bool { return strings.ContainsRune(invisibles, r) }
+	if visible := slices.DeleteFunc(slices.Clone(words), isInvisible); !overlapping && len(visible) > 0 {
+		kept := 0
+		for i, r := range chars {
+			if !isInvisible(r) {
+				chars[kept], offsets[kept], ends[kept] = r, offsets[i], ends[i]
+				kept++
+			}
+		}
+		chars, words = chars[:kept], visible
+	}
 	for i := 0; i+len(words) <= len(chars); i++ {
 		if slices.Equal(chars[i:i+len(words)], words) {
-			found = append(found, Match{From: from + offsets[i], To: from + offsets[i+len(words)]})
+			found = append(found, Match{From: from + offsets[i], To: from + ends[i+len(words)-1]})
 			if !overlapping {
 				i += len(words) - 1
 			}
@@ -172,6 +186,9 @@ func (r random) words(n, lineEvery int) (s string) {
 		}
 		if r.IntN(r.returnEvery) == 0 {
 			s += forms[len(forms)-1-r.IntN(2)]
+		}
+		if r.IntN(r.returnEvery) == 0 { // A leaf that has one of these is never passed over either.
+			s += string([]rune(invisibles)[r.IntN(2)])
 		}
 	}
 	return s

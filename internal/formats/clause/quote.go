@@ -27,7 +27,7 @@ type Places []Match
 
 func (t *scan) places(quotation string, exact bool, from, to int) (places Places) {
 	wanted := text.Unified(quotation)
-	for w := range t.occurrences(wanted, true, 1, from, to) {
+	for w := range t.occurrences(wanted, likeness{matchCase: true}, 1, from, to) {
 		m := t.matchAt(w, wanted, to)
 		if exact {
 			var found bool

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 	"sync"
+	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/core/text"
 )
@@ -37,11 +38,14 @@ type Found struct {
 
 // search finds matches that do not overlap each other.
 func (t *scan) search(q SearchQuery, from, to int) (found Found) {
-	wanted := text.Unified(q.Words)
+	wanted, how := text.Unified(q.Words), likeness{matchCase: q.MatchCase}
+	if visible := slices.DeleteFunc([]rune(string(wanted)), text.IsInvisible); len(visible) > 0 { // Otherwise those are what is sought.
+		wanted, how.skipsInvisible = []byte(string(visible)), true
+	}
 	if !q.MatchCase {
 		text.Fold(wanted)
 	}
-	for w := range t.occurrences(wanted, q.MatchCase, len(wanted), from, to) {
+	for w := range t.occurrences(wanted, how, len(wanted), from, to) {
 		switch {
 		case found.Total < q.Limit:
 			found.Matches = append(found.Matches, t.matchAt(w, wanted, to))
@@ -99,13 +103,27 @@ type window struct {
 	runes   int // from the start of first, up to counted
 	counted int // an index
 
-	dropped     []int // the indexes, from counted on, before which the "\n" of a "\r\n" is left out
+	dropped     []int // the indexes, from counted on, before which an invisible character, or the "\n" of a "\r\n", is left out
 	afterReturn bool  // the last piece ended in "\r"
 }
 
 // add appends a piece, and returns it as it is in the window.
-func (w *window) add(piece []byte) []byte {
+func (w *window) add(piece []byte, skipsInvisible bool) []byte {
 	start := len(w.bytes)
+	for skipsInvisible {
+		at := text.IndexInvisible(piece)
+		if at < 0 {
+			break
+		}
+		w.addWhole(piece[:at])
+		_, size := utf8.DecodeRune(piece[at:])
+		piece, w.dropped, w.afterReturn = piece[at+size:], append(w.dropped, len(w.bytes)), false
+	}
+	w.addWhole(piece)
+	return w.bytes[start:]
+}
+
+func (w *window) addWhole(piece []byte) {
 	for part := range bytes.SplitAfterSeq(piece, []byte("\r")) {
 		if len(part) == 0 {
 			break
@@ -117,7 +135,6 @@ func (w *window) add(piece []byte) []byte {
 		w.bytes = append(w.bytes, part...)
 		w.bytes, w.afterReturn = w.bytes[:end+len(text.Unify(w.bytes[end:]))], endsInReturn
 	}
-	return w.bytes[start:]
 }
 
 var windows = sync.Pool{New: func() any { return new(window) }}
@@ -155,9 +172,12 @@ func (w *window) slide() {
 // occurrenceWork is about what it costs to stop at an occurrence, in bytes gone through. A text may have one at every byte.
 const occurrenceWork = 64
 
+// likeness says which texts are the same as some words, beyond the forms of quotes, spaces and line ends.
+type likeness struct{ matchCase, skipsInvisible bool }
+
 // occurrences yields a window at each place where some unified words occur. After each, it goes on step bytes further.
 // Unless case must match, the words must have been folded.
-func (t *scan) occurrences(wanted []byte, matchCase bool, step, from, to int) iter.Seq[*window] {
+func (t *scan) occurrences(wanted []byte, how likeness, step, from, to int) iter.Seq[*window] {
 	return func(yield func(*window) bool) {
 		w := windows.Get().(*window)
 		defer w.recycle()
@@ -183,7 +203,7 @@ func (t *scan) occurrences(wanted []byte, matchCase bool, step, from, to int) it
 				}
 				*w = window{bytes: w.bytes[:0], first: piece}
 			}
-			if added := w.add(piece.Text); !matchCase {
+			if added := w.add(piece.Text, how.skipsInvisible); !how.matchCase {
 				text.Fold(added)
 			}
 			// Waiting for twice the words' length keeps the work linear, however long they are.

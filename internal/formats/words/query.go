@@ -32,14 +32,18 @@ func Parse(q string) (*Query, error) {
 	}
 	query := &Query{numbers: map[string]int{}}
 	for i, part := range strings.Split(straightQuotes.Replace(q), `"`) {
-		var phrase []int
-		for w := range In(Whole(part)) {
-			phrase = append(phrase, query.numberOf(string(w.Folded)))
+		typed := []string{part}
+		if isQuoted := i%2 == 1; !isQuoted { // What has no space in it, such as 7,000,000, must stand together too.
+			typed = strings.Fields(part)
 		}
-		if isQuoted := i%2 == 1; isQuoted && len(phrase) > 0 {
-			query.phrases = append(query.phrases, phrase)
-		} else {
-			query.phrases = slices.AppendSeq(query.phrases, slices.Chunk(phrase, 1))
+		for _, together := range typed {
+			var phrase []int
+			for w := range In(Whole(together)) {
+				phrase = append(phrase, query.numberOf(string(w.Folded)))
+			}
+			if len(phrase) > 0 {
+				query.phrases = append(query.phrases, phrase)
+			}
 		}
 	}
 	if len(query.phrases) == 0 {

@@ -1,6 +1,8 @@
 // Package words divides a text into the words that a search across documents compares, and finds a query's among them.
 //
-// A word is a run of letters, marks and digits, or one Han or kana character. Two are the same if they are after NFKC and case folding.
+// A word is a run of letters, marks and digits or, in a script that has no spaces, one character with its marks. So a longer word
+// of such a script is found as a phrase, and no dictionary can divide a text and a query differently.
+// Two are the same if they are after NFKC and case folding. Invisible characters do not count.
 // Offsets count code points.
 package words
 
@@ -11,6 +13,8 @@ import (
 
 	"golang.org/x/text/cases"
 	"golang.org/x/text/unicode/norm"
+
+	"quillmesh.dev/quillmesh/internal/core/text"
 )
 
 // Text yields a text in pieces of whole code points.
@@ -33,24 +37,24 @@ type class uint8
 const (
 	gap class = iota
 	inRun
-	han
-	kana
-	// voicing is a part of the kana before it, since NFKC makes one character of the two.
-	voicing
+	alone // in a script that has no spaces
+	mark  // is a part of the word before it
 )
+
+var unspacedScripts = []*unicode.RangeTable{unicode.Han, unicode.Hiragana, unicode.Katakana, unicode.Thai, unicode.Lao, unicode.Khmer, unicode.Myanmar}
 
 func classOf(r rune) class {
 	switch {
-	case r == '\u3099' || r == '\u309a' || r == '\uff9e' || r == '\uff9f':
-		return voicing
-	case r >= 0x2e80 && unicode.Is(unicode.Han, r):
-		return han
-	case r >= 0x3040 && unicode.In(r, unicode.Hiragana, unicode.Katakana):
-		return kana
-	case unicode.IsLetter(r) || unicode.IsMark(r) || unicode.IsNumber(r):
+	case unicode.IsMark(r):
+		return mark
+	case unicode.IsDigit(r):
 		return inRun
+	case !unicode.IsLetter(r) && !unicode.IsNumber(r):
+		return gap
+	case r >= 0xe00 && (r == 'ー' || unicode.In(r, unspacedScripts...)): // The sign for a long vowel is of no script.
+		return alone
 	}
-	return gap
+	return inRun
 }
 
 // foldedASCII is 0 for a character that is in no word.
@@ -64,10 +68,10 @@ var foldedASCII = func() (table [utf8.RuneSelf]byte) {
 }()
 
 // In yields a text's words in order.
-func In(text Text) iter.Seq[Word] {
+func In(pieces Text) iter.Seq[Word] {
 	return func(yield func(Word) bool) {
 		s := splitter{yield: yield, caser: cases.Fold()}
-		for piece := range text {
+		for piece := range pieces {
 			if !s.feed(piece) {
 				return
 			}
@@ -80,34 +84,56 @@ type splitter struct {
 	yield func(Word) bool
 	caser cases.Caser
 
-	at, from int
-	open     class // of the word that is being gathered, or gap
-	word     []byte
-	isWide   bool // it is not all ASCII
+	at, from, to int
+	open         class // of the word that is being gathered, or gap
+	word         []byte
+	isWide       bool // it is not all ASCII
 }
 
 func (s *splitter) feed(piece []byte) (more bool) {
-	for ; len(piece) > 0; s.at++ {
-		r, size, c := rune(piece[0]), 1, gap
+	for more = true; more && len(piece) > 0; s.at++ {
+		r, size := rune(piece[0]), 1
 		if r >= utf8.RuneSelf {
 			r, size = utf8.DecodeRune(piece)
-			c = classOf(r)
-		} else if r = rune(foldedASCII[r]); r != 0 {
-			c = inRun
+			more = s.takeWide(r, norm.NFKD.Properties(piece).Decomposition())
+		} else if folded := foldedASCII[r]; folded != 0 {
+			more = s.take(rune(folded), inRun)
+		} else {
+			more = s.end()
 		}
 		piece = piece[size:]
-		if c == voicing && s.open != kana {
-			c = inRun
+	}
+	return more
+}
+
+// takeWide goes by a character's plain form, if it has one, so that "㎡" is "m2".
+func (s *splitter) takeWide(r rune, plain []byte) (more bool) {
+	switch {
+	case text.IsInvisible(r):
+		return true
+	case plain == nil, r == '™', r == '℠', unicode.Is(unicode.Sk, r): // These are no part of the word that they follow.
+		return s.take(r, classOf(r))
+	}
+	for _, part := range string(plain) {
+		if !s.take(unicode.ToLower(part), classOf(part)) {
+			return false
 		}
-		if goesOn := c == voicing || c == inRun && s.open == inRun; !goesOn {
-			if !s.end() {
-				return false
-			}
-			s.open, s.from = c, s.at
+	}
+	return true
+}
+
+func (s *splitter) take(r rune, c class) (more bool) {
+	if c == mark && s.open == gap {
+		c = inRun
+	}
+	if goesOn := c == mark || c == inRun && s.open == inRun; !goesOn {
+		if !s.end() {
+			return false
 		}
-		if c != gap && len(s.word) < longestWord {
-			s.word, s.isWide = utf8.AppendRune(s.word, r), s.isWide || size > 1
-		}
+		s.open, s.from = c, s.at
+	}
+	if s.to = s.at + 1; c != gap && len(s.word) < longestWord {
+		s.word, s.isWide = utf8.AppendRune(s.word, r), s.isWide || r >= utf8.RuneSelf
 	}
 	return true
 }
@@ -121,5 +147,5 @@ func (s *splitter) end() (more bool) {
 		folded = norm.NFKC.Bytes(s.caser.Bytes(norm.NFKD.Bytes(folded)))
 	}
 	s.open, s.word, s.isWide = gap, s.word[:0], false
-	return s.yield(Word{folded, s.from, s.at})
+	return s.yield(Word{folded, s.from, s.to})
 }

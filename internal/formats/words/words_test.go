@@ -44,6 +44,24 @@ func TestWords(t *testing.T) {
 	}
 }
 
+func TestASearchFindsWhatAReaderSees(t *testing.T) {
+	for _, c := range []struct{ text, finds, misses string }{
+		{"The cur\u00adrent indem\u200bni\u2060ty", "current indemnity cur\u00adrent", "rent indem"},
+		{"The cap is 7,000, or 000 000.", "7,000 cap", "7,000,000 cap,is,or"},
+		{"ユーザーIDとサーバー2台", "ユーザー ID 2台 ｻｰﾊﾞｰ", "ユーザ台 ハ"},
+		{"㈱山田, 100㎡, № 5, 葛\U000e0100飾区", "(株)山田 100m2 No 葛飾区", "田山"},
+		{"ผู้เช่าต้องชำระค่าเช่า", "ค่าเช่า ชำระ", "ค่าปรับ"},
+		{"Acme™ and don´t", "acme don", "acmetm"},
+	} {
+		for _, q := range strings.Fields(c.finds + " " + c.misses) {
+			query, _ := Parse(q)
+			if _, _, found := query.Find(Whole(c.text)); found != slices.Contains(strings.Fields(c.finds), q) {
+				t.Errorf("%q finds %q: %t", q, c.text, found)
+			}
+		}
+	}
+}
+
 func TestBadQueriesAreRefused(t *testing.T) {
 	for _, q := range []string{"", " ", `""`, "?!", "rent\xff", strings.Repeat("a ", MostQueryBytes)} {
 		if _, err := Parse(q); !problem.Has(err, problem.BadRequest) {

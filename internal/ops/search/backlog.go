@@ -49,7 +49,7 @@ type backlog struct {
 }
 
 // rules is raised with each change to what a word or another term is, so that indexes are made again.
-const rules = 1
+const rules = 2
 
 // bookmark is what a backlog keeps across a restart.
 type bookmark struct {

@@ -12,10 +12,20 @@ export interface Search {
 /** Word turns quotation marks into curly ones, and the keyboard has only straight ones. The cluster's search has the same forms. */
 const forms = [/['‘’‚‛ʼ]/g, /["“”„‟]/g, /[ \u00a0\u2000-\u200a\u202f\u205f\u3000]/g];
 
+/** Word's optional hyphen and its like. A search passes over them, unless they are all that is sought. */
+const invisible = /\p{Default_Ignorable_Code_Point}/gu;
+const visibleIn = (words: string) => words.replace(invisible, "") || words;
+
 export function patternOf({ words, matchCase, wholeWords }: Search): RegExp {
-  const escaped = words.replace(/[\\^$.*+?()[\]{}|/]/g, "\\$&");
-  const literal = forms.reduce((pattern, form) => pattern.replace(form, form.source), escaped);
-  return new RegExp(wholeWords ? `(?<![\\p{L}\\p{N}])${literal}(?![\\p{L}\\p{N}])` : literal, matchCase ? "gu" : "giu");
+  const unseen = `${invisible.source}*`;
+  const patterns = [...visibleIn(words)].map(
+    (character) => forms.find((form) => character.match(form))?.source ?? character.replace(/[\\^$.*+?()[\]{}|/]/, "\\$&"),
+  );
+  const literal = patterns.join(unseen);
+  return new RegExp(
+    wholeWords ? `(?<![\\p{L}\\p{N}]${unseen})${literal}(?!${unseen}[\\p{L}\\p{N}])` : literal,
+    matchCase ? "gu" : "giu",
+  );
 }
 
 /**
@@ -23,7 +33,8 @@ export function patternOf({ words, matchCase, wholeWords }: Search): RegExp {
  * with their looks and notes, and the quotes and spaces that the person typed alike in both boxes, in the form that the text has.
  */
 export function replacing(search: Search, match: string, start: number, replacement: string): Change[] {
-  const asSought = forms.reduce((text, form) => text.replace(form, (_, at: number) => search.words[at]), match);
+  const typedAt = (at: number) => visibleIn(search.words)[match.slice(0, at).replace(invisible, "").length];
+  const asSought = forms.reduce((text, form) => text.replace(form, (_, at: number) => typedAt(at)), match);
   const [olds, news] = [asSought, inCaseOf(search, match, replacement)].map(
     (text) => text.match(/(?:(?!ʼ)[\p{L}\p{N}\p{M}])+|[^]/gu) ?? [],
   );
