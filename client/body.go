@@ -24,6 +24,7 @@ type body struct {
 	stream   io.ReadCloser
 	stale    bool // as the answer's header says
 	etag     ETag
+	date     string // the answer's header
 	endMark  string // the last line of a whole answer, if the header gives one
 
 	mu       sync.Mutex

@@ -123,6 +123,20 @@ func (v Conditional) SetPrices(ctx context.Context, model string, prices []Price
 	return v.changePolicy(ctx, pricesPath+"/"+idInPath(model), map[string]any{"prices": bodies})
 }
 
+// Now is the time by a node's clock, rounded down to a second. A price that is to hold at once holds from then, since calls are dated by the nodes.
+func (c *Client) Now(ctx context.Context) (now time.Time, err error) {
+	err = c.retry(ctx, func(node string) error {
+		response, err := c.open(ctx, node, request{method: http.MethodGet, path: "/healthz"})
+		if err != nil {
+			return err
+		}
+		defer response.Close()
+		now, err = http.ParseTime(response.date)
+		return err
+	})
+	return now, err
+}
+
 // allPages reads a list of settings to its end.
 func allPages[Answer, Item any](ctx context.Context, c *Client, path string, query url.Values, open func(Answer) (items []Item, next string, stale bool)) (all Page[Item], _ error) {
 	for query.Set("limit", "1000"); ; {

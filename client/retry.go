@@ -184,7 +184,7 @@ func (c *Client) open(ctx context.Context, node string, r request) (*body, error
 	b.stream, b.stale = response.Body, response.Header.Get("Quillmesh-Stale") == "true"
 	// A proxy that compresses marks an ETag as weak. A node of release 0.3 takes it back only without that mark.
 	b.etag = ETag(strings.TrimPrefix(response.Header.Get("ETag"), "W/"))
-	b.endMark = response.Header.Get("Quillmesh-End-Mark")
+	b.endMark, b.date = response.Header.Get("Quillmesh-End-Mark"), response.Header.Get("Date")
 	if response.StatusCode >= 300 {
 		defer b.Close()
 		response.Body = b // so that this wait is bounded too

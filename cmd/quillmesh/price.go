@@ -42,7 +42,13 @@ A call costs what the price was when it began. A later price never changes that,
 		if !changes || err != nil {
 			return printPrices([]client.ModelPrices{found}, err)
 		}
-		added, err := f.price(len(found.Prices) == 0)
+		atOnce := time.Unix(0, 0) // for a model's first price
+		if len(found.Prices) > 0 {
+			if atOnce, err = c.Now(ctx); err != nil {
+				return err
+			}
+		}
+		added, err := f.price(atOnce)
 		if err != nil {
 			return err
 		}
@@ -56,15 +62,12 @@ A call costs what the price was when it began. A later price never changes that,
 	flags.StringVar(&f.output, "output", "", "the `amount` for output")
 }
 
-// price has a model's first hold from the start of time, so that it binds at once even if this computer's clock is fast.
-func (f priceFlags) price(isFirst bool) (p client.Price, err error) {
-	from := time.Now()
+// price holds from the given time, unless the flags have another.
+func (f priceFlags) price(from time.Time) (p client.Price, err error) {
 	if f.from != "" {
 		if from, err = time.Parse(time.DateOnly, f.from); err != nil {
 			from, err = time.Parse(time.RFC3339, f.from)
 		}
-	} else if isFirst {
-		from = time.Unix(0, 0)
 	}
 	if err != nil || f.input == "" || f.output == "" {
 		return p, errors.New("give --input and --output, and any --from as 2027-02-01 or in RFC 3339")

@@ -17,7 +17,9 @@ import (
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
+// healthz is dated by the clock that dates model calls, which is the other sites' if only this machine's is wrong.
 func (s *server) healthz(c *call) error {
+	c.w.Header().Set("Date", time.UnixMilli(s.node.StampMS()).UTC().Format(http.TimeFormat))
 	io.WriteString(c.w, "ok\n")
 	return nil
 }

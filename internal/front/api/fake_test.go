@@ -413,6 +413,7 @@ func (n *fakeNode) Name() string                              { return "e1" }
 func (n *fakeNode) IsPrompt() bool                            { return true }
 func (n *fakeNode) KeepsUp() bool                             { return true }
 func (n *fakeNode) Ready() bool                               { return true }
+func (n *fakeNode) StampMS() int64                            { return time.Now().UnixMilli() }
 func (n *fakeNode) Period() time.Duration                     { return 24 * time.Hour }
 func (n *fakeNode) Owner(string) node.Owner                   { return node.Owner{Node: "e1"} }
 func (n *fakeNode) Retire(context.Context, string) error      { return nil }

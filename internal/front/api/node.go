@@ -20,6 +20,7 @@ type Node interface {
 	IsPrompt() bool
 	Starved() bool
 	Period() time.Duration
+	StampMS() int64
 	SpentToday() (day time.Time, tokens int64, known bool)
 	Format() wire.Format
 	Require(wire.Feature) *problem.Error

@@ -22,10 +22,7 @@ export function patternOf({ words, matchCase, wholeWords }: Search): RegExp {
     (character) => forms.find((form) => character.match(form))?.source ?? character.replace(/[\\^$.*+?()[\]{}|/]/, "\\$&"),
   );
   const literal = patterns.join(unseen);
-  return new RegExp(
-    wholeWords ? `(?<![\\p{L}\\p{N}]${unseen})${literal}(?!${unseen}[\\p{L}\\p{N}])` : literal,
-    matchCase ? "gu" : "giu",
-  );
+  return new RegExp(wholeWords ? `(?<![\\p{L}\\p{N}]${unseen})${literal}(?!${unseen}[\\p{L}\\p{N}])` : literal, matchCase ? "gu" : "giu");
 }
 
 /**
