@@ -21,7 +21,7 @@ const (
 	FactReviewer
 	// FactTakesBack says which edits a restore or an accepted revert took back: see history.TakenBack.
 	FactTakesBack
-	// FactNews is an encoded change.News. Only an edit that is large, or that mentions somebody, needs it.
+	// FactNews is an encoded change.News. Only an edit that is large, mentions somebody or closes a suggestion needs it.
 	FactNews
 	factKinds
 )

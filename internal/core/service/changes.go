@@ -84,10 +84,13 @@ func (q *Changes) try(s *Service, c *call) *problem.Error {
 
 // noteNews gives an edit's entry what its followers must be told, if applying it could not find that out.
 func (s *Service) noteNews(e *entry.Entry, edit *Edit) {
-	if e.Edit.Payload == nil && len(edit.Mentions) == 0 || !s.config.Format.On().Has(wire.Events) {
+	if e.Edit.Payload == nil && len(edit.Mentions) == 0 && edit.Closes == "" || !s.config.Format.On().Has(wire.Events) {
 		return
 	}
 	kinds := review.KindsOf(edit.ID, edit.body()) | change.KindsOf(change.Changed)
+	if edit.Closes != "" { // Its ID is a client's, and it only takes pins away.
+		kinds |= change.KindsOf(change.Decision)
+	}
 	e.Edit.Facts[document.FactNews] = change.News{Kinds: kinds, Mentions: edit.Mentions}.Encode()
 }
 
