@@ -53,6 +53,8 @@ const (
 	ListIndex
 	// TentativeSettings are the first records of changes in the policy list, which an earlier build would let outlast a later change.
 	TentativeSettings
+	// BackupsWrittenOnce ends the overwriting of the records in a store of backups, which an earlier build reads under fixed names.
+	BackupsWrittenOnce
 )
 
 // features is the one table of what each format turns on. A released format gets no more rows.
@@ -76,7 +78,8 @@ var features = map[Feature]struct {
 	ShelvedDetails:  {"keeping the details of conflicts on the disk", 13},
 	ListIndex:       {"a list in another order than by name", 13},
 
-	TentativeSettings: {"a change of a setting that gives way unless it is answered", 14},
+	TentativeSettings:  {"a change of a setting that gives way unless it is answered", 14},
+	BackupsWrittenOnce: {"a store of backups in which nothing is overwritten", 14},
 }
 
 // Format is the one that turns the feature on.

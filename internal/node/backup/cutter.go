@@ -19,14 +19,15 @@ import (
 // cutter makes one run's segments, and decides which parts need a base. It sends nothing.
 type cutter struct {
 	run
-	source  Source
-	keep    time.Duration
-	packer  *packer
-	parts   [partCount]track
-	renewed uint64        // a base from before this segment is to be replaced
-	next    Part          // has the first turn at shipping rows
-	changed bool          // the index, in this segment
-	cutAt   time.Duration // the last, in running time
+	source   Source
+	keep     time.Duration
+	packer   *packer
+	parts    [partCount]track
+	workedAt [partCount]int64
+	renewed  uint64        // a base from before this segment is to be replaced
+	next     Part          // has the first turn at shipping rows
+	changed  bool          // the index, in this segment
+	cutAt    time.Duration // the last, in running time
 }
 
 // track is a part whose commits are shipped, for the sake of a base that is whole or one that is being built.
@@ -43,8 +44,7 @@ func (t *track) followed() bool { return t.whole.Segment != 0 || t.building.Segm
 // segment is ready to be sent.
 type segment struct {
 	pieces   []object
-	index    *object // nil if it has not changed
-	end      object
+	records  []object // the index if it has changed, and then the end
 	at       int64
 	cutAt    time.Duration // in running time
 	commit   uint64        // the disk's last
@@ -62,11 +62,13 @@ func newCutter(source Source, config Config, r run) (*cutter, error) {
 	for _, s := range r.Stretches {
 		if s.To.Segment == 0 {
 			c.parts[s.Part] = track{whole: s.Base, fullAt: r.End.At}
+			c.workedAt[s.Part] = cmp.Or(r.End.tailOf(s.Part).Worked, r.End.At)
 		}
 	}
 	if r.End.Segment > 0 && slices.ContainsFunc(r.Stretches, c.isDropped) || r.Building != 0 {
 		c.Tainted = r.End.Segment
 	}
+	c.Sites = source.Sites
 	source.Tap.dateFrom(r.End.At)
 	return c, err
 }
@@ -108,13 +110,18 @@ func (c *cutter) cut(rows int) (*segment, error) {
 	if alone := c.source.Alone(); alone > running-c.cutAt {
 		heard = position{c.End.worked().Segment, now.At - alone.Milliseconds()}
 	}
-	c.cutAt, c.End.Heard = running, heard
-	h := header{Site: c.Site, At: now.At, Format: c.source.Format(), Previous: c.End.Hash}
+	c.cutAt = running
+	h := header{Site: c.Site, At: now.At, Format: c.source.Format(), Raised: got.raised, Previous: c.End.Hash}
 
 	erased := c.inspect(&got, now)
+	var tails [partCount]tail
 	for p := range partCount {
 		t := &c.parts[p]
-		if isFull[p] = isFull[p] && before[p]; isFull[p] {
+		tails[p], isFull[p] = c.tailNow(p, now, heard), isFull[p] && before[p]
+		if p != Own && !c.followTimeline(p, view, now, isFull[p] && tails[p].Worked == 0, erased) {
+			isFull[p] = false
+		}
+		if isFull[p] {
 			t.fullAt = now.At
 		}
 		if got.holes[p] || now.At-t.fullAt > c.keep.Milliseconds()/8 {
@@ -126,11 +133,15 @@ func (c *cutter) cut(rows int) (*segment, error) {
 	if err := c.addRows(s, &h, view, now, isFull, rows, erased); err != nil {
 		return nil, err
 	}
+	open := map[Part]tail{}
 	for p := range partCount {
-		h.Whole[p] = isFull[p] && c.parts[p].whole.Segment != 0
-		c.mark(p, h.Whole[p], now)
+		if h.Whole[p] = isFull[p] && c.parts[p].whole.Segment != 0; h.Whole[p] && tails[p] != (tail{Worked: heard.At}) {
+			open[p] = tails[p]
+		}
+		c.mark(p, h.Whole[p], now, tails[p])
 		s.current[p], s.moreRows = h.Whole[p] || !hosted[p], s.moreRows || isFull[p] && c.needsRows(p)
 	}
+	c.End.Heard, c.End.Tails = heard, open
 	if err := c.addErased(s, &h, now, erased); err != nil {
 		return nil, err
 	}
@@ -157,19 +168,19 @@ func (c *cutter) inspect(got *taken, now position) (erased map[string]bool) {
 // drop stops following a part. It can be restored up to the segment before this one, and then not until it has a new base.
 func (c *cutter) drop(p Part, now position) {
 	if c.parts[p].followed() {
-		c.mark(p, false, now)
+		c.mark(p, false, now, tail{})
 		c.parts[p], c.Tainted, c.changed = track{fullAt: c.parts[p].fullAt}, now.Segment, true
 	}
 }
 
-// mark opens or closes a part's stretch.
-func (c *cutter) mark(p Part, restorable bool, now position) {
+// mark opens or closes a part's stretch. The tail is for one that ends with this segment.
+func (c *cutter) mark(p Part, restorable bool, now position, t tail) {
 	open := slices.IndexFunc(c.Stretches, func(s stretch) bool { return s.Part == p && s.To.Segment == 0 })
 	switch whole := c.parts[p].whole; {
 	case open >= 0 && !restorable:
-		c.Stretches[open].To = c.End.position
+		c.Stretches[open].To, c.Stretches[open].tail = c.End.position, c.End.tailOf(p)
 	case open >= 0 && c.Stretches[open].Base != whole:
-		c.Stretches[open].To = now
+		c.Stretches[open].To, c.Stretches[open].tail = now, t
 		fallthrough
 	case open < 0 && restorable:
 		c.Stretches = append(c.Stretches, stretch{Part: p, Base: whole, From: now})
@@ -239,6 +250,7 @@ func (c *cutter) addRows(s *segment, h *header, view kv.View, now position, full
 				t.building = base{position: now, Weight: c.End.Weight}
 			}
 			t.building.Bytes += int64(len(piece.content))
+			t.building.Last, t.building.Pieces = now.Segment, t.building.Pieces+1
 			if t.left = left; left != nil {
 				return nil
 			}
@@ -306,23 +318,25 @@ func (c *cutter) finish(s *segment, h header, now position, commits []commit) er
 	for _, piece := range s.pieces {
 		s.bytes += len(piece.content)
 	}
-	c.End = end{now, hashOf(piece.content), c.End.Weight + int64(max(len(piece.content), segmentWeight)), c.End.Heard}
-	s.end = encodeRecord(endName(c.name), c.End)
+	c.End.position, c.End.Hash = now, hashOf(piece.content)
+	c.End.Weight += int64(max(len(piece.content), segmentWeight))
 
 	var building uint64
 	for _, t := range c.parts {
 		building = min(cmp.Or(building, t.building.Segment), cmp.Or(t.building.Segment, building))
 	}
 	if c.changed || building != c.Building {
-		c.Building, c.changed = building, false
-		s.index = new(encodeRecord(indexName(c.name), c.index))
-		s.bytes += len(s.index.content)
+		c.Building, c.changed, c.End.Index = building, false, now.Segment
+		s.records = encodeRecords(h.Format, indexName(c.name, now.Segment), indexName(c.name, 0), c.index)
+		s.bytes += len(s.records[0].content)
 	}
+	s.records = append(s.records, encodeRecords(h.Format, endName(c.name, now.Segment), oldEndName(c.name), c.End)...)
 	return err
 }
 
 // forget takes out of the index what lies before the run's first segment that is still needed.
 func (c *cutter) forget(floor uint64) {
 	c.Stretches = slices.DeleteFunc(c.Stretches, func(s stretch) bool { return s.To.Segment != 0 && s.Base.Segment < floor })
+	c.Eras = filter(c.Eras, func(e era) bool { return e.Segment >= floor || c.eraOf(e.Part, floor).Segment == e.Segment })
 	c.Erasures = slices.DeleteFunc(c.Erasures, func(n uint64) bool { return n < floor })
 }
