@@ -2,6 +2,7 @@ package client
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -28,7 +29,7 @@ func (n *slowNodes) result(host, doc string, edit Edit) map[string]any {
 	}
 	switch {
 	case edit.Base == "dear":
-		return map[string]any{"status": 429, "code": NoHeadroom}
+		return map[string]any{"status": 429, "code": NoHeadroom, "cap": "agent:w"}
 	case edit.Base == "lost" && host == "a":
 		return map[string]any{"status": 503, "code": "behind"}
 	}
@@ -78,7 +79,8 @@ func (n *slowNodes) editAll(t *testing.T, count int, apart time.Duration, bases 
 		all.Go(func() {
 			began := time.Now()
 			ack, err := c.Edit(t.Context(), doc, Edit{ID: id, Base: base})
-			if base == "dear" && Code(err) != NoHeadroom || base != "dear" && ack.Version != doc+"/"+id {
+			refusal, isRefused := errors.AsType[*Error](err)
+			if base == "dear" && !(isRefused && refusal.Code == NoHeadroom && refusal.Cap == "agent:w") || base != "dear" && ack.Version != doc+"/"+id {
 				t.Errorf("%s on %s got %+v, %v", id, base, ack, err)
 			}
 			n.mu.Lock()

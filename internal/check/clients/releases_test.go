@@ -98,6 +98,7 @@ var otherInputs = []string{
 	"end_mark",      // The answer says whether it has one.
 	"prompt",        // It changes only how soon the answer comes.
 	"author",        // It matters only with needs, or from=seen. Otherwise it adds a field.
+	"after",         // Clients read before they watch, which is enough unless a proxy sends the two to different sites.
 	"Quillmesh-For", // Our clients make no model calls.
 }
 

@@ -80,7 +80,7 @@ func (c *corpus) check(when string, n *lab.Node, queries int) {
 	c.Helper()
 	for range queries {
 		single, phrase, matter := c.words(1), c.words(c.random.IntN(3)), []string{"", "", "m1"}[c.random.IntN(3)]
-		phrases := strings.Fields(plain(single))
+		phrases := []string{strings.TrimSpace(plain(single))} // It has no space in it, so it must stand together.
 		if phrase != "" {
 			phrases = append(phrases, strings.TrimSpace(plain(phrase)))
 		}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -118,7 +119,7 @@ func (c *call) announceWithin(patience time.Duration) error {
 	return announce(patience)
 }
 
-// recordQuoting is for an answer to an edit or a search that shows some of a document's words.
+// recordQuoting is for an answer to an edit that shows some of a document's words.
 func (s *server) recordQuoting(c *call, doc string) error {
 	r := c.record(opens)
 	r.Doc = doc
@@ -188,7 +189,7 @@ var auditParameters = []parameter{
 	{"after", "string", "the next of the last line that was read"},
 	{"limit", "integer", "at most so many lines; all if absent"},
 	{"who", "string", "only this name's"},
-	{"doc", "string", "only about this document"},
+	{"doc", "string", "only about this document, with the searches that showed it"},
 	{"action", "string", "only this action"},
 	endMarkParameter,
 }
@@ -228,11 +229,14 @@ func (s *server) readAudit(c *call) error {
 		return err
 	}
 	wanted := func(key, value string) bool { return !q.Has(key) || q.Get(key) == value }
+	isAboutDoc := func(r audit.Record) bool {
+		return wanted("doc", r.Doc) || r.Action == string(searches) && slices.Contains(strings.Fields(r.Detail), q.Get("doc"))
+	}
 	return c.download("the audit log", string(ledgerMedia), func(to io.Writer) error {
 		out := bufio.NewWriterSize(to, textPiece)
 		for len(lines) > 0 && limit > 0 && !c.lapsed() && c.r.Context().Err() == nil {
 			for _, line := range lines {
-				if limit > 0 && (!q.Has("who") || strings.EqualFold(q.Get("who"), line.Who)) && wanted("doc", line.Doc) && wanted("action", line.Action) {
+				if limit > 0 && (!q.Has("who") || strings.EqualFold(q.Get("who"), line.Who)) && isAboutDoc(line.Record) && wanted("action", line.Action) {
 					limit--
 					json.MarshalWrite(out, line)
 					out.WriteByte('\n')

@@ -2,12 +2,10 @@ package api
 
 import (
 	"slices"
+	"strings"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"quillmesh.dev/quillmesh/internal/ops/search"
-	"quillmesh.dev/quillmesh/internal/problem"
 )
 
 type findAnswer struct {
@@ -24,7 +22,8 @@ var findParameters = append(slices.Clone(listParameters),
 // hitBytes is about the most that a hit takes in memory.
 const hitBytes = 4096
 
-var errSearchUnrecorded = problem.New(problem.Overloaded, "no disk has taken the audit record of this search: ask again, at any site")
+// searches is the audit log's action. Its detail has the documents of which it showed some words, with spaces between them.
+const searches action = "search"
 
 func (s *server) find(c *call) error {
 	q := c.query()
@@ -39,13 +38,11 @@ func (s *server) find(c *call) error {
 	if err != nil {
 		return err
 	}
-	var records errgroup.Group
-	for _, hit := range hits.List { // Each shows some of a document's words.
-		records.Go(func() error { return s.recordQuoting(c, hit.Doc) })
+	var shown []string
+	for _, hit := range hits.List {
+		shown = append(shown, hit.Doc)
 	}
-	if records.Wait() != nil {
-		return errSearchUnrecorded
-	}
+	c.detail = strings.Join(shown, " ")
 	stale := c.stale() // This waits for the audit record, and a wall may come meanwhile.
 	return c.reply(findAnswer{slices.DeleteFunc(hits.List, func(h search.Hit) bool { return !c.who.sees(h.Doc) }), hits.Next, hits.Partial || c.isLongStale(), stale})
 }

@@ -6,8 +6,8 @@ Status: fixed. Found by an independent check.
 
 **Cause.** Only the search itself was recorded.
 
-**Fix.** Each hit is recorded as `open`, before the answer goes.
+**Fix.** A search's record names the documents that it shows, and the log's filter `doc` finds it. An `open` for each was tried first, but a search is promised to leave one record.
 
 **Test.** `TestTheAuditLogHasWhatASearchShowedAndTellsARepeatFromAChange`.
 
-**Cost.** Up to one record an hour for each reader and document.
+**Cost.** A longer record. Beyond a burst of 10,000, one name's searches are only counted, as before.
