@@ -92,7 +92,7 @@ func TestCapsBindEveryWayOfSpending(t *testing.T) {
 	for path, body := range map[string]string{
 		"agent:a": `{}`, "agent:b": `{"limit":-1}`, "agent:c": `{"limit":1.5}`, "agent:": `{"limit":1}`, "agent:a*": `{"limit":1}`,
 		"a": `{"limit":1}`, "matter:*": `{"limit":1}`, "matter:acme.lease": `{"limit":1}`,
-		"agent:Ann%20Lee%20(a)": `{"limit":1}`, "agent:Ann%20Lee": `{"limit":1}`,
+		"agent:Ann%20Lee%20(a*)": `{"limit":1}`, "agent:Ann%20Lee": `{"limit":1}`,
 	} {
 		f.Want(400, f.Do(node(), f.Admin, "PUT /v1/pool/caps/"+path, body))
 	}
