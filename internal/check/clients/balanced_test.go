@@ -1,6 +1,7 @@
 package clients
 
 import (
+	"bufio"
 	"fmt"
 	"io"
 	"log"
@@ -32,6 +33,9 @@ func (s *scene) balanceBadly() string {
 	s.must(err)
 	server := httptest.NewServer(&httputil.ReverseProxy{ErrorLog: log.New(io.Discard, "", 0), Rewrite: func(r *httputil.ProxyRequest) {
 		if r.SetURL(near); r.In.Method == http.MethodGet && r.In.URL.Query().Get("to") != "0" && strings.HasPrefix(r.In.URL.Path, "/v1/docs/") {
+			if query := r.In.URL.Query(); !query.Has("fresh") && !query.Has("after") { // The third site may have caught up by chance.
+				s.Errorf("%s may lack its client's writes", r.In.URL)
+			}
 			r.Out.URL.Host = far.Host
 		}
 	}})
@@ -58,6 +62,18 @@ func TestAClientReadsItsOwnEditsBehindOneAddressForAllSites(t *testing.T) {
 			})
 		}
 	}
+	t.Run("a watch with after", func(t *testing.T) {
+		s := begin(t)
+		edit := s.fill(`{"id":"w:1","base":"$base","patches":[{"at":4,"delete":5,"insert":"now in 60"}]}`)
+		version := s.Want(200, s.Do(s.Nodes[0], "", s.fill("POST $doc/edits"), edit)).Version
+		stream, err := s.HTTP.Get(s.Nodes[2].URL + s.fill("$doc/watch?after=") + version)
+		s.must(err)
+		defer stream.Body.Close()
+		lines := bufio.NewScanner(stream.Body)
+		for lines.Scan() && !strings.Contains(lines.Text(), `"text"`) {
+		}
+		s.must(checkHasBothEdits(lines.Text()))
+	})
 	t.Run("MCP", func(t *testing.T) {
 		s := begin(t)
 		call := func(at *lab.Node, tool, arguments string) string {
