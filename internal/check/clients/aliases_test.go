@@ -13,6 +13,11 @@ import (
 	"quillmesh.dev/quillmesh/internal/lab/labtest"
 )
 
+// traceable decodes paths, and speaks HTTP/1.0, which shows a proxy. Not every release of nginx does that by default.
+var traceable = setup{"traceable", "http", func(c labtest.Client, listen string, nodes lab.Group) string {
+	return "proxy_http_version 1.0; " + compressing.settings(c, listen, nodes)
+}}
+
 // listed gives the IDs of a list as a plain program would put them in a path.
 func (s proxied) listed(path string) (ids []string) {
 	var page struct{ Suggestions, Comments, Turns, Holds []struct{ ID string } }
@@ -33,7 +38,7 @@ func TestAPlainProgramBehindNginxActsOnTheStoredIDsThatItListed(t *testing.T) {
 // actOnListed has the last release make the IDs, since this one takes none like them.
 func actOnListed(t *testing.T, secure bool) {
 	c := labtest.StartWithClient(t, lab.Config{Secure: secure, Binary: labtest.Released(t), Delays: &lab.Delays{}})
-	s := proxied{newScene(t, c, route{}, 1), startNginx(c, compressing, c.Nodes)}
+	s := proxied{newScene(t, c, route{}, 1), startNginx(c, traceable, c.Nodes)}
 	s.prepare(write{})
 	s.Want(201, s.ask("PUT /v1/docs/other"))
 

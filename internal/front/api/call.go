@@ -28,7 +28,7 @@ type call struct {
 	doc     string // checked, if the route has one
 	matter  string // that the caller must be able to see, if the call is about one
 
-	unknownFields unknownFields
+	unknownFields *unknownFields
 
 	req dispatch.Request // for its operations
 	// The answer has all that was acknowledged before asOf. If freshAfter is set, it must have all from before that.

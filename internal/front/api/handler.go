@@ -89,7 +89,7 @@ func (s *server) handler(route route, unknown unknownFields) http.HandlerFunc {
 		return c.out.finish(s.serveAudited(route.audit, c, serveMarked))
 	}
 	return func(w http.ResponseWriter, r *http.Request) {
-		c := &call{w: w, r: r, needs: route.needs, changes: route.needs.changes(r.Method), unknownFields: unknown, stopwatch: times.start()}
+		c := &call{w: w, r: r, needs: route.needs, changes: route.needs.changes(r.Method), unknownFields: &unknown, stopwatch: times.start()}
 		err := serve(c)
 		if err != nil {
 			s.recordRefusal(c, err)
