@@ -105,6 +105,8 @@ func TestEachKindOfClashIsListedOrAvoided(t *testing.T) {
 		{"moved words are reverted", "unreverted", []step{rewords(a, "Fees", 0), moves(b, "Fees", "Audit", 0), {do: revert, by: a}}},
 		{"a reworded move is reverted", "unreverted", []step{moves(a, "Fees", "Audit", 0), rewords(b, "Fees", 0), {do: revert, by: a}}},
 		{"words that they moved are reverted", "unreverted", []step{rewords(a, "Fees", 0), sends, moves(them, "Fees", "Audit", 0), receives, decides, {do: revert, by: a}}},
+		{"a shared figure is reverted", "unreverted", []step{retypes(a, "Fees", 0, saltOfFirstDigit), retypes(b, "Fees", 0, saltOfLastDigit), {do: revert, by: a}}},
+		{"a later digit is reverted", "", []step{retypes(a, "Fees", 0, saltOfFirstDigit), retypes(b, "Fees", 0, saltOfLastDigit), {do: revert, by: b}}},
 		{"a commented move is reverted", "", []step{moves(a, "Fees", "Audit", 0), comments, {do: revert, by: a}}},
 		{"a commented move is restored", "", []step{moves(a, "Fees", "Audit", 0), comments, {do: restore, behind: 1}}},
 		{"we comment on their move", "", []step{sends, moves(them, "Fees", "Audit", 0), rewords(them, "Fees", 0), receives, comments}},

@@ -31,8 +31,7 @@ const (
 type Undoing struct {
 	trail *sheet.Trail
 	alone mesh.Vector // Nobody else has changed anything since.
-	// Overruled names the paragraphs that others have deleted with some of that work in them, if only to put them elsewhere.
-	Overruled []sheet.ID
+	clash.Work
 	// latest names the edits of that work which nobody else's has followed.
 	latest []string
 }
@@ -94,7 +93,7 @@ func (r *Reader) Undo(work Work, afford func(bytes int) error) (Undoing, error) 
 	if reached != r.Version().Sum() {
 		f.trail, f.alone = sheet.NewTrail(), r.Version()
 	}
-	return Undoing{f.trail, f.alone, f.overruled, f.latest}, errors.Join(err, scanErr)
+	return Undoing{f.trail, f.alone, f.found, f.latest}, errors.Join(err, scanErr)
 }
 
 // A follower goes forwards through the edits, and gives each to a trail.
@@ -111,7 +110,7 @@ type follower struct {
 	laterCopies map[sheet.Deed][]sheet.Deed
 	trail       *sheet.Trail
 	alone       mesh.Vector // see Undoing
-	overruled   []sheet.ID  // likewise
+	found       clash.Work  // likewise
 	latest      []string    // likewise
 	changes     []sheet.Change
 	bytes       int
@@ -265,7 +264,7 @@ func (f *follower) visit(s span, trace []byte) (err error) {
 	var ends []sheet.Paragraph
 	endsOf := noEntry
 	other.Overrules = func(c sheet.Change, at int) {
-		if c.Deleted < 2 || !hasEntry() {
+		if f.found.HasLostWords = true; c.Deleted < 2 || !hasEntry() {
 			return
 		}
 		if endsOf != entry {
@@ -274,7 +273,7 @@ func (f *follower) visit(s span, trace []byte) (err error) {
 			ends, endsOf = replaced.DeletedEnds(u.since), entry
 		}
 		if i, _ := slices.BinarySearchFunc(ends, at, func(end sheet.Paragraph, at int) int { return end.To - at }); i < len(ends) && ends[i].To < c.At+c.Deleted {
-			f.overruled = append(f.overruled, ends[i].ID())
+			f.found.Overruled = append(f.found.Overruled, ends[i].ID())
 		}
 	}
 	f.steps.decode(trace)
@@ -341,7 +340,7 @@ func appendChanges(changes []sheet.Change, effects []effect, p *parted) []sheet.
 
 func (f *follower) take(u undoable, deed sheet.Deed, before mesh.Vector) error {
 	f.attribute(deed, u.UnixMS)
-	f.latest = append(f.latest, u.ID)
+	f.latest, f.found.Edits = append(f.latest, u.ID), append(f.found.Edits, u.ID)
 	removed := u.removedWords()
 	if f.bytes += len(removed) + len(u.before); f.bytes > maxRestoreBytes {
 		return ErrTooMuch

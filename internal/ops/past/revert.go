@@ -232,7 +232,7 @@ func (o *Ops) guardsOf(ctx context.Context, r Reversion, view *replica.Reading, 
 		} else if refusal == nil {
 			rewrite.CarryCommentsOfLines(p)
 			listing := v.Plan(r.ID, key)
-			parts = clash.Leave(listing, p, sheet.Group(p.Parts()), undoing.Overruled)
+			parts = clash.Leave(listing, p, sheet.Group(p.Parts()), undoing.Work)
 			listed = listing.Emit(text.Editing).Values
 		}
 		return nil
