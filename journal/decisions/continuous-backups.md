@@ -1,6 +1,6 @@
 # Continuous backups: one stream of commits for each node, with bases among them
 
-Status: built in 0.4. The copies that are [taken by hand](backups.md) stay.
+Status: built in 0.4, and [amended in 0.5](backups-that-restore.md). The copies that are [taken by hand](backups.md) stay.
 
 ## The problem
 

@@ -146,3 +146,22 @@ func TestANodeThatReturnsAfterAStandInIsNoTwin(t *testing.T) {
 		}
 	})
 }
+
+func TestANodeShipsAgainWhateverPieceItsRunRestsOnHasGone(t *testing.T) {
+	for _, piece := range []func(located) string{
+		func(s located) string { return rowsName(s.run.name, s.Base.Last, s.Part) },
+		func(s located) string { return segmentName(s.run.name, s.Base.Segment) },
+		func(s located) string { return segmentName(s.run.name, s.To.Segment) },
+	} {
+		stage(t, func(a *audit, doc event) {
+			c, err := Load(a.Context(), a.store.tree, 0)
+			must(a, err)
+			for _, s := range c.kept[doc.part] {
+				must(a, a.store.tree.Delete(a.Context(), piece(s)))
+			}
+			a.sleep(20 * time.Second)
+			a.wantCurrent()
+			a.judge()
+		})
+	}
+}

@@ -76,3 +76,12 @@ func TestARunEndsOnceItsNodeHearsOfARestore(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestARunNamesTheSitesThatShipNothing(t *testing.T) {
+	w := newWorld(t, time.Hour, 1<<20)
+	w.sites[1].source.Sites = []string{"a", "b", "c"}
+	w.sites[1].ship(0)
+	if got := w.catalog().AllSites(); len(got) != 3 {
+		t.Errorf("the store knows of %q", got)
+	}
+}

@@ -1,0 +1,15 @@
+# A document that was in two matters came back from a zip in one
+
+Status: fixed. Found by an independent check, as zip-filing.
+
+## How it showed
+By reading: after refilings had raced, one matter's team could read what only people on both teams could before.
+
+## Cause
+The restore picked one matter.
+
+## Fix
+It leaves that document out, and says how to choose. A refiled name still shows for a moment, which is listed as `zip-filing`.
+
+## Tests
+`TestARestoreAsksAboutADocumentThatWasInTwoMatters`.
