@@ -51,6 +51,8 @@ const (
 	ShelvedDetails
 	// ListIndex is the index of names, titles and times, which an earlier build would neither keep up nor search.
 	ListIndex
+	// TentativeSettings are the first records of changes in the policy list, which an earlier build would let outlast a later change.
+	TentativeSettings
 	// BackupsWrittenOnce ends the overwriting of the records in a store of backups, which an earlier build reads under fixed names.
 	BackupsWrittenOnce
 )
@@ -76,6 +78,7 @@ var features = map[Feature]struct {
 	ShelvedDetails:  {"keeping the details of conflicts on the disk", 13},
 	ListIndex:       {"a list in another order than by name", 13},
 
+	TentativeSettings:  {"a change of a setting that gives way unless it is answered", 14},
 	BackupsWrittenOnce: {"a store of backups in which nothing is overwritten", 14},
 }
 

@@ -21,16 +21,41 @@ import (
 var errSettingChanged = problem.New(problem.Changed, "this has been changed since you read it, so nothing was done: "+
 	"read it again, and send a new request if you still want this")
 
-// newSetting makes the record of a change that follows all that stands at this node.
-func (l *List) newSetting(s access.Setting, fence Fence, by *access.Caller) (record, error) {
+var (
+	errLiftsRestriction = problem.New(problem.PreconditionRequired, "this matter is restricted, and the request does not say whether it stays so, "+
+		`so nothing was changed: send all its settings, with "restricted" as true or false`)
+	errDropsProviders = problem.New(problem.PreconditionRequired, "this would let the matter's words go to every provider, so nothing was changed: "+
+		"send its providers too or, to allow all, its ETag as If-Match")
+)
+
+// checkWidening refuses a change that would open a matter, or allow it every provider, without having said so.
+// It is given the changes that the request replaces. Any other goes on standing, and so goes on restricting.
+func (l *List) checkWidening(request Request, replaced latest.Changes) error {
+	if request.Setting.Kind != access.OfMatter {
+		return nil
+	}
+	switch now, err := l.matterOf(replaced); {
+	case now == nil:
+		return err
+	case now.Restricted && !request.Setting.Matter.Restricted && !request.LiftsRestriction:
+		return errLiftsRestriction
+	case now.Providers != nil && request.Setting.Matter.Providers == nil && !slices.Contains(request.IfMatch, now.Version):
+		return errDropsProviders
+	}
+	return nil
+}
+
+// newSetting makes the record of a change that follows some others.
+func (l *List) newSetting(s access.Setting, fence Fence, by *access.Caller, replaced latest.Changes) (record, error) {
 	request := sha256.Sum256(append(encodeValue(s), by.Name+"\n"+cmp.Or(fence.Key, rand.Text())...))
 	change := access.SettingChange{Setting: s, Change: latest.Change{Tag: binary.BigEndian.Uint64(request[:])}}
-	change.Replaces, change.Depth = l.access.Standing(s.Key).Next()
+	change.Replaces, change.Depth = replaced.Next()
+	change.Tentative = l.config.Format.On().Has(wire.TentativeSettings)
 	return encodeSetting(change, fence.IfMatch, l.makerOf(by, ""))
 }
 
 // offerSetting is Offer for a setting. It needs a current list even without security, so that it replaces every change that has been confirmed.
-func (l *List) offerSetting(ctx context.Context, s access.Setting, fence Fence) (Outcome, error) {
+func (l *List) offerSetting(ctx context.Context, request Request) (Outcome, error) {
 	if why := l.config.Format.On().Require(wire.Matters); why != nil {
 		return Outcome{}, why
 	}
@@ -43,26 +68,68 @@ func (l *List) offerSetting(ctx context.Context, s access.Setting, fence Fence) 
 	if by == nil {
 		by = new(access.Caller)
 	}
-	r, err := l.newSetting(s, fence, by)
+	s := *request.Setting
+	replaced := l.access.Standing(s.Key)
+	r, err := l.newSetting(s, request.Fence, by, replaced)
+	if err == nil && !l.settingOvertaken(r) { // A retry gets its first answer, and a request for another version 412.
+		err = l.checkWidening(request, replaced)
+	}
 	if err != nil {
 		return Outcome{}, err
 	}
 	outcome := Outcome{ShutsOut: true, Version: latest.Changes{r.setting.Change}.Version()}
 	records := []record{r}
 	if err = l.admitSetting(ctx, r, by); err == errOvertaken {
-		// If a copy of this request has been taken, then that or what has replaced it may not be durable yet.
-		if outcome.Repeated = l.access.HasTaken(s.Key, r.setting.Tag); !outcome.Repeated {
-			return Outcome{}, errSettingChanged
-		}
-		records, err = l.standing(s.Key)
+		outcome.Repeated = true
+		records, err = l.recordsForRepeat(r)
 	}
-	for i := 0; i < len(records) && err == nil; i++ {
-		var p progress
-		p, err = l.confirm(ctx, records[i], start, outcome.Repeated)
-		outcome.Waiting, outcome.record = outcome.Waiting|p.waiting, records[i].digest
+	if err == nil {
+		err = l.confirmSettings(ctx, records, start, &outcome)
+	}
+	if err == nil {
+		err = l.makeFinal(ctx, records, r.setting.Tag, &outcome)
 	}
 	outcome.Confirmed = err == nil
 	return outcome, err
+}
+
+// recordsForRepeat is for a request that has been overtaken. If that was by a copy of itself, then the copy, or what has replaced it,
+// may not be durable yet.
+func (l *List) recordsForRepeat(r record) ([]record, error) {
+	standing := l.access.Standing(r.setting.Key)
+	// Such a copy was never answered, and this may be a late one, so it must not get another chance.
+	hasGivenWay := func(c latest.Change) bool { return c.Tag == r.setting.Tag && !standing.Binds(c) }
+	if !l.access.HasTaken(r.setting.Key, r.setting.Tag) || len(r.fence.IfMatch) > 0 && slices.ContainsFunc(standing, hasGivenWay) {
+		return nil, errSettingChanged
+	}
+	return l.recordsOf(standing)
+}
+
+func (l *List) confirmSettings(ctx context.Context, records []record, start time.Time, outcome *Outcome) error {
+	outcome.Waiting = 0
+	for _, r := range records {
+		p, err := l.confirm(ctx, r, start, outcome.Repeated)
+		if outcome.Waiting, outcome.record = outcome.Waiting|p.waiting, r.digest; err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// makeFinal adds a request's second record, if its first is among some that have been confirmed. It needs no approver,
+// since it changes nothing that the first did not. A caller that has hung up may have made a later change, so it gets none.
+func (l *List) makeFinal(ctx context.Context, confirmed []record, tag uint64, outcome *Outcome) error {
+	i := slices.IndexFunc(confirmed, func(r record) bool { return r.setting.Tag == tag && r.setting.Tentative && !r.setting.Void })
+	if i < 0 {
+		return nil
+	}
+	first, change := confirmed[i], *confirmed[i].setting
+	change.Tentative = false
+	second, err := encodeSetting(change, first.fence.IfMatch, first.maker)
+	if err = cmp.Or(err, ctx.Err()); err != nil {
+		return err
+	}
+	return l.confirmSettings(ctx, []record{second}, time.Now(), outcome)
 }
 
 func (l *List) admitSetting(ctx context.Context, r record, by *access.Caller) error {
@@ -107,9 +174,9 @@ func (l *List) settingOvertaken(r record) bool {
 	return l.access.HasTaken(s.Key, s.Tag) || len(versions) > 0 && !slices.Contains(versions, l.access.Standing(s.Key).Version())
 }
 
-// standing reads the records of a setting that none has replaced.
-func (l *List) standing(key access.Key) (records []record, err error) {
-	for _, change := range l.access.Standing(key) {
+// recordsOf may read the disk.
+func (l *List) recordsOf(changes latest.Changes) (records []record, err error) {
+	for _, change := range changes {
 		r, err := l.loadSetting(change.ID)
 		if err != nil {
 			return nil, err
@@ -129,19 +196,22 @@ type MatterState struct {
 
 // Matter gives nil for one that has never been set. It may read the disk.
 func (l *List) Matter(id string) (*MatterState, error) {
-	records, err := l.standing(access.Key{Kind: access.OfMatter, Name: id})
+	return l.matterOf(l.access.Standing(access.Key{Kind: access.OfMatter, Name: id}))
+}
+
+func (l *List) matterOf(standing latest.Changes) (*MatterState, error) {
+	records, err := l.recordsOf(slices.DeleteFunc(slices.Clone(standing), func(c latest.Change) bool { return !standing.Binds(c) }))
 	if len(records) == 0 {
 		return nil, err
 	}
 	first := records[0].setting
-	state, changes := &MatterState{Matter: first.Matter}, latest.Changes{first.Change}
+	state := &MatterState{Matter: first.Matter, Version: standing.Version()}
 	if first.Void {
 		state.Team, state.Conflict = nil, true
 	}
 	for _, r := range records[1:] {
-		state.Matter, changes = state.Narrowed(r.setting.Matter), append(changes, r.setting.Change)
+		state.Matter = state.Narrowed(r.setting.Matter)
 		state.Conflict = state.Conflict || !r.setting.Matter.Equal(first.Matter)
 	}
-	state.Version = changes.Version()
 	return state, nil
 }
