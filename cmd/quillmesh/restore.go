@@ -66,10 +66,13 @@ func restoreBackup(ctx context.Context, c *client.Client, name string, key *back
 		}
 	}
 	matters, err := readMatters(ctx, c, archive)
-	if err == nil {
-		err = matters.begin(ctx)
-	}
 	if err != nil {
+		return err
+	}
+	if err := matters.begin(ctx); err != nil { // Whoever restores may be on some of the teams already.
+		if left := matters.finish(ctx); left != nil && left.Error() != err.Error() {
+			return errors.Join(err, left)
+		}
 		return err
 	}
 	return errors.Join(restoreDocuments(ctx, c, archive, matters), matters.finish(ctx))

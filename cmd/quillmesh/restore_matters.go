@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"reflect"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -81,11 +83,14 @@ func (r *matterRestorer) begin(ctx context.Context) error { return r.setAll(ctx,
 
 func (r *matterRestorer) finish(ctx context.Context) error { return r.setAll(ctx, client.SettingsOf) }
 
-// setAll changes only the matters that do not exist, or that are as a restore of this zip leaves them.
+// setAll changes only the matters that do not exist, or that are as a restore of this zip leaves them. It goes on past one that fails.
 func (r *matterRestorer) setAll(ctx context.Context, wanted func(client.Matter) client.MatterSettings) error {
-	work, ctx := errgroup.WithContext(ctx)
+	var work errgroup.Group
+	ids := slices.Sorted(maps.Keys(r.matters))
+	failures := make([]error, len(ids))
 	work.SetLimit(mattersAtOnce)
-	for id, m := range r.matters {
+	for i, id := range ids {
+		m := r.matters[id]
 		work.Go(func() error {
 			found, etag, err := r.client.Matter(ctx, id)
 			is := func(s client.MatterSettings) bool {
@@ -99,12 +104,16 @@ func (r *matterRestorer) setAll(ctx context.Context, wanted func(client.Matter) 
 				err = errors.New("the cluster has other settings for it: restore into a new cluster")
 			}
 			if err != nil {
-				return fmt.Errorf("the matter %s: %w", id, err)
+				failures[i] = fmt.Errorf("the matter %s: %w", id, err)
 			}
 			return nil
 		})
 	}
-	return work.Wait()
+	_ = work.Wait()
+	if failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil }); len(failures) > 1 {
+		return fmt.Errorf("%w; and %d other matters failed too", failures[0], len(failures)-1)
+	}
+	return errors.Join(failures...)
 }
 
 // checkFiling comes before a document's creation. A request can file a document in only one matter, and either alone may let in more people than both did.

@@ -3,20 +3,16 @@ package main
 import (
 	"archive/zip"
 	"bytes"
+	"fmt"
 	"io"
+	"strings"
 	"testing"
 )
 
-func TestARestoreAsksAboutADocumentThatWasInTwoMatters(test *testing.T) {
-	test.Parallel()
-	t := newSecureTerminal(test, test.TempDir())
+func (t terminal) writeZip(files map[string]string) {
 	var content bytes.Buffer
 	archive := zip.NewWriter(&content)
-	for name, text := range map[string]string{
-		"manifest.json":  `{"docs":{"letter":""},"matters":2,"filings":{"letter":["bid","sale"]}}`,
-		"matters.ndjson": `{"id":"bid","restricted":true,"team":[{"name":"ann","role":"editor"}]}{"id":"sale","restricted":true,"team":[{"name":"root","role":"editor"}]}`,
-		"docs/letter":    "Privileged.",
-	} {
+	for name, text := range files {
 		file, err := archive.Create(name)
 		t.check(err)
 		_, err = io.WriteString(file, text)
@@ -24,6 +20,31 @@ func TestARestoreAsksAboutADocumentThatWasInTwoMatters(test *testing.T) {
 	}
 	t.check(archive.Close())
 	t.write("firm.zip", content.String())
+}
+
+func TestARestoreThatIsRefusedLeavesItsAdministratorOnNoTeam(test *testing.T) {
+	test.Parallel()
+	t := newSecureTerminal(test, test.TempDir())
+	var matters string
+	for i := range 2 * mattersAtOnce {
+		matters += fmt.Sprintf(`{"id":"m%02d","restricted":true,"team":[{"name":"ann","role":"editor"}]}`, i)
+	}
+	t.writeZip(map[string]string{"manifest.json": `{"docs":{}}`, "matters.ndjson": matters})
+	t.says("", "matter", "m40", "--editor", "bob")
+	t.refuses("the matter m40", "restore", "firm.zip")
+	if list := t.Do(t.Nodes[0], t.Admin, "GET /v1/matters?fresh=true", "").Body; !strings.Contains(list, "ann") || strings.Contains(list, "root") {
+		test.Errorf("the matters are %s", list)
+	}
+}
+
+func TestARestoreAsksAboutADocumentThatWasInTwoMatters(test *testing.T) {
+	test.Parallel()
+	t := newSecureTerminal(test, test.TempDir())
+	t.writeZip(map[string]string{
+		"manifest.json":  `{"docs":{"letter":""},"matters":2,"filings":{"letter":["bid","sale"]}}`,
+		"matters.ndjson": `{"id":"bid","restricted":true,"team":[{"name":"ann","role":"editor"}]}{"id":"sale","restricted":true,"team":[{"name":"root","role":"editor"}]}`,
+		"docs/letter":    "Privileged.",
+	})
 	t.refuses(`["bid" "sale"]`, "restore", "firm.zip")
 	t.Want(404, t.Do(t.Nodes[0], t.Admin, "GET /v1/docs/letter?fresh=true", ""))
 	t.Want(201, t.Do(t.Nodes[0], t.Admin, "PUT /v1/docs/letter", ""))
