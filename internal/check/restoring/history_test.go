@@ -91,3 +91,14 @@ func TestARestoredClusterDoesNotWaitForANodeThatHasLeft(t *testing.T) {
 	labtest.WaitReady(t, staying)
 	f.wantText("lease", "The lease.")
 }
+
+func TestAZipOfLargeNamedVersionsFitsASmallNode(t *testing.T) {
+	f := startFirm(t, t.TempDir(), lab.Config{Memory: 256 << 20})
+	for i := range 12 {
+		doc := fmt.Sprint("lease-", i)
+		f.write(doc, strings.Repeat("The Tenant shall pay the rent. ", 90_000))
+		version := f.ok(f.Nodes[0], "GET /v1/docs/"+doc+"?fresh=true&to=1", "").Version
+		f.ok(f.Nodes[0], "PUT /v1/docs/"+doc+"/versions/signed", fmt.Sprintf(`{"version":%q}`, version))
+	}
+	f.command("backup", filepath.Join(t.TempDir(), "firm.zip"))
+}

@@ -236,6 +236,9 @@ func (a *audit) wantCurrent() {
 	isOld := func(m *machine) bool { return m.shipper.Age() > 8*time.Second }
 	for due := time.Now().Add(time.Minute); slices.ContainsFunc(a.nodes, isOld); a.work(time.Second) {
 		if time.Now().After(due) {
+			for _, m := range a.nodes {
+				a.tell(m.name, "lags by", m.shipper.lag(), m.shipper.look(a.Context(), new(lookout)))
+			}
 			a.Fatal("the backups do not become current again")
 		}
 	}

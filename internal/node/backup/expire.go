@@ -58,11 +58,11 @@ func tend(ctx context.Context, config Config, source Source, own run, pace *pace
 func (c *Catalog) expire(ctx context.Context, in objects.Store, now int64) (failures error) {
 	for _, r := range slices.Concat(c.runs, c.remnants) {
 		var err error
-		if r.isRemnant && r.End.At == 0 { // It is given a date to expire by, since its folder may be in the middle of being copied.
-			err = put(ctx, in, encodeRecord(fmt.Sprintf("%s-%013d", endName(r.name, 0), now), end{position: position{At: now}}))
+		if r.isRemnant {
+			err = c.expireRemnant(ctx, in, r, now)
 		} else if floor := c.floor(r); floor == 0 {
 			err = deleteRun(ctx, in, r)
-		} else if !r.isRemnant {
+		} else {
 			err = deleteBefore(ctx, in, r.name, floor)
 		}
 		if err != nil {
@@ -73,19 +73,33 @@ func (c *Catalog) expire(ctx context.Context, in objects.Store, now int64) (fail
 	return errors.Join(failures, deleteAll(ctx, in, c.horizons[:max(len(c.horizons)-keptHorizons, 0)]))
 }
 
-// deleteRun leaves at every step a run that can be read: the latest end outlasts the others and the pieces, and the indexes outlast that.
+// expireRemnant goes by when the run was first found to be one, since its folder may be in the middle of being copied, or the store may have lied.
+func (c *Catalog) expireRemnant(ctx context.Context, in objects.Store, r *run, now int64) error {
+	markAt := func(at int64) string { return fmt.Sprintf("%s/remnant-%013d", r.name, at) }
+	marks := versionsOf(r.name+"/remnant", r.records)
+	if len(marks) > 0 && marks[0] < markAt(c.horizon) {
+		return deleteRun(ctx, in, r)
+	} else if len(marks) > 0 {
+		return nil
+	}
+	if pieces, err := hasPieces(ctx, in, r.name); err != nil {
+		return err
+	} else if !pieces && r.End.At < c.horizon { // Its deletion was broken off.
+		return deleteAll(ctx, in, r.records)
+	}
+	return put(ctx, in, encodeRecord(markAt(now), now))
+}
+
+// deleteRun leaves at every step a run that can be read, even if a listing has missed a piece. Without its beginning it is only a remnant.
 func deleteRun(ctx context.Context, in objects.Store, r *run) error {
 	if err := deleteBefore(ctx, in, r.name, 0); err != nil {
 		return err
 	}
-	first, oldEnd := indexName(r.name, 0), oldEndName(r.name)
-	names := filter(r.records, func(name string) bool { return name != first && name != oldEnd })
-	if r.oldEnd == r.End.Segment {
-		names = slices.Insert(names, len(versionsOf(oldEnd, names)), oldEnd)
-	} else {
-		names = slices.Insert(names, 0, oldEnd)
+	names := []string{indexName(r.name, 0), oldEndName(r.name)}
+	if r.End.Index == 0 && r.End.Segment > 0 { // In a run of release 0.4, the beginning is also the latest index.
+		names = append(versionsOf(oldEndName(r.name), r.records), names[1], names[0])
 	}
-	for _, name := range append(names, first) {
+	for _, name := range append(names, filter(r.records, func(name string) bool { return !slices.Contains(names, name) })...) {
 		if err := in.Delete(ctx, name); err != nil {
 			return err
 		}

@@ -133,3 +133,29 @@ func TestRelease04FindsItsRecordsUntilTheUpgradeIsFinished(t *testing.T) {
 		}
 	}
 }
+
+// hiding leaves a name out of its listings.
+type hiding struct {
+	objects.Store
+	name string
+}
+
+func (h hiding) List(ctx context.Context, folder string) ([]string, error) {
+	names, err := h.Store.List(ctx, folder)
+	return filter(names, func(name string) bool { return folder+"/"+name != h.name }), err
+}
+
+func TestAPieceThatExpiryMissedHoldsUpNoRestore(t *testing.T) {
+	w := newWorld(t, time.Hour, 1<<20)
+	all := copyOf(w.sites)
+	all.says("early")
+	w.config.Store = hiding{w.store, rowsName(all[0].cutter.name, 1, 0)}
+	all[0].open()
+	all.says("since")
+	w.live(70*time.Minute, all)
+	w.wantText("since", time.Time{})
+	w.config.Store = w.store
+	if w.live(70*time.Minute, all); w.runs() != 3 {
+		t.Errorf("%d runs are left", w.runs())
+	}
+}

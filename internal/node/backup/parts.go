@@ -9,6 +9,7 @@
 //	RUN/index-SEGMENT               which parts the run can restore, and for what times; plain
 //	RUN/end-SEGMENT                 says that the segment is whole, and which index is current; plain
 //	RUN/misdated-SEGMENT-TIME       how far its dates can be believed, if its clock was ahead; plain
+//	RUN/remnant-TIME                when it was found to have lost its beginning; plain
 //	RUN/pieces/GROUP/SEGMENT        commits; encrypted, like all pieces
 //	RUN/pieces/GROUP/SEGMENT.PART   rows
 //	RUN/pieces/GROUP/SEGMENT.erased the names of erased documents

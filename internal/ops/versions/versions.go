@@ -81,6 +81,10 @@ func Read(r *dispatch.Request, doc, name string, whole bool) (Version, error) {
 	if !whole {
 		read.Range = &docs.Range{To: maxLabel}
 	}
+	return readCopy(r, doc, name, read)
+}
+
+func readCopy(r *dispatch.Request, doc, name string, read docs.Read) (Version, error) {
 	stored, err := docs.ReadOp.Do(r, read)
 	if err == nil && stored.Length == 0 { // being written, or abandoned
 		read.Fresh = true
@@ -99,7 +103,7 @@ func Read(r *dispatch.Request, doc, name string, whole bool) (Version, error) {
 		if err := json.Unmarshal([]byte(line), &l); err != nil {
 			return Version{}, fmt.Errorf("label of %s: %w", read.Doc, err)
 		}
-		if !whole {
+		if read.Range != nil {
 			return Version{Copy: Copy{Label: l.Label}, Length: stored.Length}, nil
 		}
 		copies, rest = append(copies, Copy{l.Label, text[:l.Bytes]}), text[l.Bytes:]
@@ -277,7 +281,8 @@ func Each(r *dispatch.Request, doc string) iter.Seq2[Version, error] {
 		for hidden, err := range eachCopy(r, doc) {
 			var version Version
 			if err == nil {
-				version, err = Read(r, doc, strings.TrimPrefix(hidden, doc+versionSeparator), true)
+				// A plain text would be kept a while for other readers, at this one's expense. One with its passages is not.
+				version, err = readCopy(r, doc, strings.TrimPrefix(hidden, doc+versionSeparator), docs.Read{Doc: hidden, Passages: true})
 			}
 			if !problem.Has(err, problem.NoSuchVersion) && !yield(version, err) {
 				return
