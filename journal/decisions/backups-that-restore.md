@@ -46,11 +46,12 @@ One case is left: a restore to before an erasure that was later undone. The docu
 ## The seeded test
 
 `TestABackupThatSaysItIsCurrentRestores` runs real shippers on a model of four nodes, with made-up time, against a store that loses, delays, repeats and hides requests, fills up and is emptied. `-firms 5000` runs more seeds.
-It found four faults in the first form of this design:
+It found five faults in the first form of this design:
 
 - One shard had a base after an override, and another only its era. The two were mixed.
 - A listing that was cut short made a new run see too little of an old one, which then passed for a rival for good.
 - A listing that missed a piece of an expired run left that piece with no end, which passed for damage and stopped every restore.
+- A copy on a timeline that had not worked yet hid its site's earlier copy.
 - A lost list of erasures stopped every restore, though other copies named all that it had.
 
 ## What is left

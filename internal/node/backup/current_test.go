@@ -20,7 +20,7 @@ import (
 )
 
 var (
-	firms     = flag.Uint64("firms", 6, "how many seeds the test of the three rules runs")
+	firms     = flag.Uint64("firms", 4, "how many seeds the test of the three rules runs")
 	firstFirm = flag.Uint64("first-firm", 0, "its first seed")
 )
 

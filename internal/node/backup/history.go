@@ -82,6 +82,12 @@ func (c *Catalog) historyOf(r *run, p Part, segment uint64) history {
 
 func (s located) era() *era { return s.run.eraOf(s.Part, s.From.Segment) }
 
+// isUnproven reports whether no copy is known to have worked on a stretch's timeline. It then has no place in the order, and must not hide its site's earlier copy.
+func (c *Catalog) isUnproven(s located) bool {
+	e := s.era()
+	return e != nil && len(c.timelines[s.Part]) > 0 && c.rankOf(s.Part, e.Timeline) == unranked
+}
+
 // givesUp reports whether an era's history lacks some of what a copy of another timeline holds.
 func (e *era) givesUp(s located) bool {
 	other := s.era()

@@ -136,7 +136,7 @@ func (c *Catalog) copiesOf(among branches, p Part, at int64) (best copies) {
 	merit := func(s located) []int64 { return []int64{min(s.reach(), at), min(s.To.At, at), s.Base.At} }
 	for _, s := range c.kept[p] {
 		until := c.believedUntil(s.run, p)
-		if !among.has(s.run) || s.From.At > min(at, until) {
+		if !among.has(s.run) || s.From.At > min(at, until) || c.isUnproven(s) {
 			continue
 		}
 		s.To.At = min(s.run.believed(s.To.At), until)

@@ -160,7 +160,10 @@ func TestARestoredCopyShipsNothingWhileItsOriginalDoes(t *testing.T) {
 			original.ship(0)
 		}
 	}}
-	shipper := start(config, drill.source, time.Millisecond)
+	shipper := newShipper(config, drill.source, time.Millisecond) // It makes no looks for its age, which would be counted too.
+	ctx, abort := context.WithCancel(t.Context())
+	shipper.abort = abort
+	go func() { defer close(shipper.ended); _ = shipper.shipRun(ctx, stop{}) }()
 	defer shipper.Stop()
 	if drill.pass(time.Second); shipper.lag() == 0 {
 		t.Error("the copy says that it has a backup")
