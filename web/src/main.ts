@@ -6,12 +6,14 @@ import { showEditor } from "./pages/editor";
 import { showMatters } from "./pages/matters";
 import { guardPresses } from "./pages/presses";
 import { showSpend } from "./pages/spend";
+import { guardChanges } from "./ui/changes";
 import { h, trusted } from "./ui/dom";
 import { showPage, tellOnArrival } from "./ui/frame";
 import { acceptWordFiles } from "./ui/word-files";
 
 async function start(): Promise<void> {
   guardPresses();
+  guardChanges();
   const visit = await connect();
   acceptWordFiles(visit);
   const doc = location.pathname.match(/^\/d\/(.+)/)?.[1];

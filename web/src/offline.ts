@@ -23,7 +23,7 @@ worker.addEventListener("fetch", (event) => {
   const { request } = event;
   const { pathname } = new URL(request.url);
   if (ASSETS.includes(pathname)) event.respondWith(caches.match(pathname, { ignoreVary: true }).then((kept) => kept ?? fetch(request)));
-  else if (request.mode === "navigate" && /^\/($|cluster$|access$|matters$|d\/)/.test(pathname)) event.respondWith(page(request));
+  else if (request.mode === "navigate" && /^\/($|cluster$|access$|matters$|spend$|d\/)/.test(pathname)) event.respondWith(page(request));
 });
 
 async function install(): Promise<void> {

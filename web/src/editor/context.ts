@@ -3,6 +3,7 @@ import type { ChangeEvent, Session } from "../client";
 import { pause } from "../client/client";
 import type { Query } from "../client/link";
 import type { Range } from "../sync/positions";
+import { Cancelled, change, type Terms } from "../ui/changes";
 import { h } from "../ui/dom";
 import { tell } from "../ui/frame";
 import type { TextView } from "../view/text-view";
@@ -86,12 +87,17 @@ export class EditorContext {
     return false;
   }
 
+  /** Makes a change to the document that is not typing. See `change`. */
+  change<T>(what: string, work: (cancelled: AbortSignal) => Promise<T>, terms?: Terms<T>): Promise<T> {
+    return change(this.session.client, what, work, terms);
+  }
+
   /** Does something as the person that undo cannot take back. `what` follows "Your last step was to". */
   async irreversibly<T>(what: string, work: Promise<T>): Promise<T> {
     const forget = this.view.noteOtherStep({ what });
     return work.catch((error) => {
       // Without an answer, it may yet have been done.
-      if (isFinal(error)) forget();
+      if (isFinal(error) || error instanceof Cancelled) forget();
       throw error;
     });
   }
@@ -116,6 +122,19 @@ export class EditorContext {
     await new Promise<void>(inNextLull);
     const position = sync.positionsAt(query.at);
     return answer && position && { answer, position };
+  }
+
+  /** Is like `read`, for all the pages of a list whose `next` is an offset. */
+  async readPages<T extends { next?: number }>(path: string, limit: number): Promise<Placed<T[]> | undefined> {
+    const pages: T[] = [];
+    const query = { at: this.session.sync.version, limit };
+    for (let from = 0; ;) {
+      const page = await this.read<T>(path, undefined, { ...query, from });
+      if (!page) return undefined;
+      pages.push(page.answer);
+      if (page.answer.next === undefined) return { answer: pages, position: page.position };
+      from = page.answer.next;
+    }
   }
 
   /** A range of the view as the API's offsets at `session.sync.version`. Unsaved text has no offsets, and counts as none. */

@@ -72,7 +72,8 @@ export class Title {
     this.show(title || doc);
     this.unanswered++;
     this.saving = this.saving
-      .then(async () => (this.etag = (await client.setTitle(doc, title, author, this.etag)).etag))
+      .then(() => this.editor.change(`Rename the document to “${title}”`, () => client.setTitle(doc, title, author, this.etag)))
+      .then(({ etag }) => (this.etag = etag))
       .catch((error) => {
         const why = error.code === "changed" ? `someone else has renamed the document meanwhile. Yours was “${title}”.` : error.message;
         tell(`The title was not saved: ${why}`);

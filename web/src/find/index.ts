@@ -11,6 +11,8 @@ import type { Span } from "../view/decorations";
 import type { TextView } from "../view/text-view";
 import { isNumberOf, patternOf, replacing, type Search } from "./matching";
 
+/** The notes are read from the whole document, so those of a long one are read again less often. */
+const unitsPerMs = 300;
 const mostMarked = 500;
 const afterTypingMs = 300;
 const readingNotes = "reading the notes…";
@@ -39,6 +41,8 @@ export class Find {
   private suggested: Embedded[] = [];
   private typing?: ReturnType<typeof setTimeout>;
   private areNotesOld = false;
+  private notesAskedAt = -Infinity;
+  private notesChangedAt = -Infinity;
   private reading?: Promise<void>;
   private view: TextView;
   /** The hit that was last gone to, if it is in a note. */
@@ -51,7 +55,9 @@ export class Find {
     private structure: Pick<StructureTools, "headings" | "notes" | "rewordNotes">,
   ) {
     const view = (this.view = editor.view);
-    editor.onEdits((edits) => (this.areNotesOld ||= edits.some((edit) => edit.structure || isCatchUp(edit))));
+    editor.onEdits((edits) => {
+      if (edits.some((edit) => edit.structure || isCatchUp(edit))) [this.areNotesOld, this.notesChangedAt] = [true, performance.now()];
+    });
     const button = (label: string, onclick: () => void) => h("button", { onclick }, label);
     const options = [h("label", {}, this.matchCase, "Match case"), h("label", {}, this.wholeWords, "Whole words")];
     const step = (label: string, direction: 1 | -1) => h("button", { "data-repeats": true, onclick: () => this.go(direction) }, label);
@@ -72,6 +78,10 @@ export class Find {
       for (const note of [...this.knownNotes, ...this.suggested]) note.at = movePosition(note.at, changes, -1);
     });
     editor.every(490, () => this.dom.hidden || this.offerClause()); // The numbers may come later than the words.
+    editor.every(510, () => {
+      const isDue = performance.now() - this.notesAskedAt > view.text.length / unitsPerMs;
+      if (!this.dom.hidden && this.areNotesOld && isDue) void this.renewNotes();
+    });
     onShortcut("f", () => this.open());
     view.addKeys({
       "Mod-g": () => this.go(1),
@@ -135,6 +145,17 @@ export class Find {
     [this.notes, this.areNotesOld] = [readingNotes, false];
     this.notes = (await this.structure.notes()) ?? "the notes cannot be searched without a connection";
     this.showFetched();
+  }
+
+  /** It leaves the person where they are. A note that has not changed stays the same hit. */
+  private async renewNotes(): Promise<void> {
+    const asked = (this.notesAskedAt = performance.now());
+    const notes = await this.structure.notes();
+    if (!notes || asked !== this.notesAskedAt || this.dom.hidden) return;
+    const known = new Map(this.knownNotes.map((note) => [note.id, note]));
+    this.notes = notes.map((note) => (known.get(note.id)?.text === note.text ? Object.assign(known.get(note.id)!, note) : note));
+    this.areNotesOld = this.notesChangedAt > asked;
+    this.describe(this.hits());
   }
 
   private fetchSuggestedSoon(): void {
@@ -261,7 +282,8 @@ export class Find {
     return rewordings.reduce((sum, { count }) => sum + count, inText.length);
   }
 
-  private replaceOne(): void {
+  private async replaceOne(): Promise<void> {
+    if (this.inNote && this.areNotesOld) await this.renewNotes();
     const { view } = this;
     const [hits, { length }] = [this.hits(), view.text];
     const current = this.currentAmong(hits);

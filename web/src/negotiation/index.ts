@@ -1,9 +1,10 @@
-import { isCatchUp, isFinal, type Negotiation, type Received, type Turn, type Turns } from "../client";
+import { isCatchUp, isFinal, isRefusal, type Negotiation, type Received, type Turn, type Turns } from "../client";
 import { pause } from "../client/client";
 import type { EditorContext } from "../editor/context";
 import type { ReviewTools } from "../review";
 import { openVersion } from "../review/earlier";
 import { action } from "../review/parts";
+import { Cancelled, fetchFor } from "../ui/changes";
 import { h } from "../ui/dom";
 import { smallDialog, tell } from "../ui/frame";
 import { mayEdit, type Visit } from "../ui/visit";
@@ -19,7 +20,8 @@ const nameOf = (turns: Turn[], id: string) => `turn ${turns.findIndex((turn) => 
 const ifTaken = "If it is taken as their answer, our next turn is tracked against it, and shows them its words and its comments.";
 
 function complain(error: Error): void {
-  tell(isFinal(error) ? sentence(`nothing was changed: ${error.message}`) : "That needs a connection. Nothing was changed.");
+  if (isRefusal(error)) tell(sentence(`nothing was changed: ${error.message}`));
+  else tell(isFinal(error) || error instanceof Cancelled ? sentence(error.message) : "That needs a connection. Nothing was changed.");
 }
 
 function describe({ suggestions, untracked, comments }: Received): string {
@@ -98,9 +100,9 @@ export class NegotiationTools {
   private async send(): Promise<void> {
     const { negotiation } = this;
     if (!(await this.editor.whenSaved(() => this.review.flush()))) return;
-    const known = await negotiation.turns(patience());
-    showSending(negotiation, known, async (terms) => {
-      const { id } = await negotiation.send(terms);
+    const known = await fetchFor("Send to the other side", (signal) => negotiation.turns(signal));
+    showSending(negotiation, known, async (terms, dialog) => {
+      const { id } = await this.editor.change("Record the turn", () => negotiation.send(terms), { dialog });
       void this.refresh();
       // A colleague may have sent one since the dialog opened.
       const named = negotiation.turns(patience()).then(({ turns }) => nameOf(turns, id));
@@ -116,11 +118,11 @@ export class NegotiationTools {
   /** Files that cannot be an answer become documents of their own. */
   private async take(files: File[]): Promise<void> {
     const [file] = files;
-    const { turns } = await this.negotiation.turns(patience());
+    const { turns } = await fetchFor(`Read ${file.name}`, (signal) => this.negotiation.turns(signal));
     if (turns.length === 0 || !/\.docx$/i.test(file.name)) return openWordFiles(this.visit, files);
     if (files.length > 1) return tell("Drop one answer at a time. To open new documents, drop them on the list of documents.");
     tell(`Reading ${file.name}…`);
-    const { turn = "", how, ours } = await this.negotiation.recognise(file, patience());
+    const { turn = "", how, ours } = await fetchFor(`Read ${file.name}`, (signal) => this.negotiation.recognise(file, signal));
     if (ours)
       this.askWhichTurn(file, turns, `It is the very file that we sent as ${nameOf(turns, turn)}. Nobody has saved it since.`, true);
     else if (how === "mark") await this.receive(file, turns, turn);
@@ -152,7 +154,8 @@ export class NegotiationTools {
 
   private async receive(file: File, turns: Turn[], turn: string, force = false, replace = false): Promise<void> {
     tell(`Comparing ${file.name} with ${nameOf(turns, turn)}…`);
-    const received = await this.negotiation[replace ? "receiveInstead" : "receive"](turn, file, force).catch((error) => {
+    const takeIn = () => this.negotiation[replace ? "receiveInstead" : "receive"](turn, file, force);
+    const received = await this.editor.change(`Take in ${file.name}`, takeIn, { interrupts: true }).catch((error) => {
       if (isFinal(error) && error.code === "not_a_reply") {
         return this.askWhichTurn(file, turns, "It seems to be another document, or our own copy of this one.", true);
       }

@@ -26,7 +26,7 @@ function explainUnsettled(detail: string): string {
 export function showSending(
   negotiation: Negotiation,
   { turns, needs_against, imported }: Turns,
-  send: (terms: TurnTerms & { version: string }) => Promise<void>,
+  send: (terms: TurnTerms & { version: string }, dialog: HTMLDialogElement) => Promise<void>,
 ): void {
   const name = h("input", { value: turns.at(-1)?.as ?? localStorage.getItem("firm") ?? "", placeholder: "Your firm", maxlength: 100 });
   const isOurDraft = turns.at(-1)?.against === "none"; // That cannot be taken back.
@@ -40,8 +40,8 @@ export function showSending(
   const [status, shown] = [h("span"), h("div", { class: "preview" })];
   let ready: Parameters<typeof send>[0] | undefined;
   let asking = new AbortController();
-  const button = action("Record and download", "Recording…", () => send(ready!).then(() => dialog.close()), true);
-  const dialog = openDialog("Send to the other side", status, [button], h("div", { class: "sending" }, form, shown));
+  const button = action("Record and download", "Recording…", () => send(ready!, dialog).then(() => dialog.close()), true);
+  const dialog: HTMLDialogElement = openDialog("Send to the other side", status, [button], h("div", { class: "sending" }, form, shown));
   dialog.addEventListener("close", () => asking.abort());
 
   function show(said: string, ...content: Child[]): void {

@@ -1,6 +1,7 @@
 // The administrator's page: ethical walls, credentials, and the audit log.
 
 import type { Client, Spread, Wall } from "../client";
+import { change } from "../ui/changes";
 import { type Child, h } from "../ui/dom";
 import { showPage } from "../ui/frame";
 import type { Visit } from "../ui/visit";
@@ -110,7 +111,8 @@ function walls({ client, me }: Visit): HTMLElement {
     const rows = all.map((wall) => {
       const out = [...(wall.names ?? []), ...(wall.groups ?? []).map((group) => `the group ${group}`)].join(", ");
       const lift = attempt(async () => {
-        if (confirm(`Let ${out} see these documents again?`)) await client.liftWall(wall.id);
+        if (confirm(`Let ${out} see these documents again?`))
+          await change(client, `Lift the wall for ${out}`, () => client.liftWall(wall.id));
         await load();
       });
       return row(wall.docs.join(", "), out, wall.reason, wall.by, h("button", { class: "link", onclick: lift }, "Lift"));
@@ -127,7 +129,8 @@ function walls({ client, me }: Visit): HTMLElement {
   const onsubmit = attempt(async () => {
     const wall = { id: crypto.randomUUID(), docs: items(docs), names: items(names), groups: groups.values(), reason: reason.value };
     if (keepsOut(wall, me) && !confirm(ownWallQuestion)) return;
-    showSpread(await client.raiseWall(wall), wallCommand(wall));
+    const spread = await change(client, `Raise a wall around ${wall.docs.join(", ")}`, () => client.raiseWall(wall), { isUrgent: true });
+    showSpread(spread, wallCommand(wall));
     form.reset();
     groups.reset();
     await load();
@@ -155,7 +158,9 @@ function credentials(client: Client): HTMLElement {
       .filter((c) => !c.revoked && Date.parse(c.expires) > Date.now())
       .map((c) => {
         const revoke = attempt(async () => {
-          if (confirm(`Revoke this credential of ${c.name}?`)) showSpread(await client.revoke({ id: c.id }), `revoke --id ${c.id}`);
+          if (!confirm(`Revoke this credential of ${c.name}?`)) return;
+          const spread = await change(client, `Revoke a credential of ${c.name}`, () => client.revoke({ id: c.id }), { isUrgent: true });
+          showSpread(spread, `revoke --id ${c.id}`);
           await load();
         });
         const name = c.real_name ? `${c.real_name} (${c.name})` : c.name;

@@ -1,5 +1,6 @@
 import { isFinal, type Listed } from "../client";
 import { draftedDocuments } from "../editor/drafts";
+import { Cancelled, change } from "../ui/changes";
 import { h } from "../ui/dom";
 import { goTo, hasComeBack, showPage } from "../ui/frame";
 import { askForStart } from "../ui/matter-choice";
@@ -77,7 +78,9 @@ export async function showDocuments(visit: Visit): Promise<void> {
 
   function reload(rows?: number): void {
     load(rows).catch((error) => {
-      wanted = shown;
+      // The earlier list would pass for the answer.
+      [wanted, docs, more.hidden] = [shown, [], true];
+      list.replaceChildren();
       note.textContent = error.message;
     });
   }
@@ -149,7 +152,7 @@ export async function showDocuments(visit: Visit): Promise<void> {
   const mayCreate = mayEdit(me) && !me.suggest_only;
   const content = [
     account,
-    mayCreate && creator(visit),
+    mayCreate && creator(visit, reload),
     search,
     needsMe.dom,
     h("div", { class: "row heading" }, heading, order),
@@ -162,6 +165,7 @@ export async function showDocuments(visit: Visit): Promise<void> {
   showPage("Documents · Quillmesh", h("div", { class: "narrow" }, h("h1", {}, "Documents"), ...content));
   addEventListener("pageshow", (event) => event.persisted && location.reload()); // Create would still be at work.
   await Promise.all([load(), needsMe.start()]);
+  void stale.follow(client, () => reload(shown.rows));
   if (me.secure) void followRights();
 }
 
@@ -172,20 +176,28 @@ function row(doc: Listed, unsaved: boolean): HTMLElement {
   return h("li", {}, h("a", { href: `/d/${name}` }, names, note, !!changed && h("time", { datetime: changed }, when(changed))));
 }
 
-function creator(visit: Visit): HTMLElement {
+function creator(visit: Visit, createdLate: () => void): HTMLElement {
   const input = h("input", { placeholder: "Title of a new document", "aria-label": "Title of a new document", required: true });
   input.oninput = () => input.setCustomValidity("");
   async function onsubmit(event: Event): Promise<void> {
     event.preventDefault();
     try {
       const { client, me } = visit;
+      const title = toTitle(input.value);
       const start = await askForStart(client, "Create");
       if (start === undefined) return;
-      const name = await freeName(visit, nameFor(start, input.value, me.docs));
-      await client.create(name);
-      await client.setTitle(name, toTitle(input.value), me.secure ? undefined : displayName(me));
-      await goTo(`/d/${name}`);
+      const create = async (cancelled: AbortSignal) => {
+        const name = await freeName(visit, nameFor(start, title, me.docs));
+        cancelled.throwIfAborted();
+        await client.create(name);
+        await client.setTitle(name, title, me.secure ? undefined : displayName(me));
+        return cancelled.aborted ? undefined : name;
+      };
+      const name = await change(client, `Create “${title}”`, create);
+      if (name) await goTo(`/d/${name}`);
+      else createdLate();
     } catch (error) {
+      if (error instanceof Cancelled) return;
       input.setCustomValidity((error as Error).message);
       input.reportValidity();
     }

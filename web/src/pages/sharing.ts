@@ -1,4 +1,5 @@
 import type { Share } from "../client";
+import { change } from "../ui/changes";
 import { h } from "../ui/dom";
 import { mayChangeText, type Visit } from "../ui/visit";
 import { roleChoice, verbs } from "./roles";
@@ -50,7 +51,9 @@ function showShares({ client, me }: Visit, doc: string): void {
   function row(theirs: Share[], everyone?: Known[]): HTMLElement {
     const [{ name, group }] = theirs;
     const may = verbs[Object.keys(verbs).findLast((held) => theirs.some(({ role }) => role === held)) ?? "reader"];
-    const end = h("button", { class: "link", type: "button", onclick: () => change(endAll(theirs[0])) }, "Remove");
+    const remove = () =>
+      showAfter(change(client, `Stop sharing ${doc} with ${name ?? group}`, () => endAll(theirs[0]), { isUrgent: true }));
+    const end = h("button", { class: "link", type: "button", onclick: remove }, "Remove");
     const right = h("span", {}, `${name ? `Whoever signs in as ${name}` : `The group ${group}`} may ${may}`);
     return h("li", {}, h("div", {}, right, everyone && doubtAbout(theirs, everyone)), mayShare && end);
   }
@@ -62,7 +65,7 @@ function showShares({ client, me }: Visit, doc: string): void {
     for (const id of new Set(ids)) await client.unshare(doc, id);
   }
 
-  async function change(request?: Promise<void>): Promise<void> {
+  async function showAfter(request?: Promise<void>): Promise<void> {
     const complain = (error: Error) => void (complaint.textContent = error.message);
     complaint.textContent = "";
     await request?.catch(complain);
@@ -83,7 +86,7 @@ function showShares({ client, me }: Visit, doc: string): void {
   function onsubmit(event: Event): Promise<void> {
     event.preventDefault();
     const share = { id: crypto.randomUUID(), [kind.value]: whom.value.trim(), role: role.value as Share["role"] };
-    return change(replace(share));
+    return showAfter(change(client, `Share ${doc} with ${whom.value.trim()}`, () => replace(share)));
   }
 
   const form = h(
@@ -104,5 +107,5 @@ function showShares({ client, me }: Visit, doc: string): void {
   const dialog: HTMLDialogElement = h("dialog", { class: "sharing", onclose: () => dialog.remove() }, form);
   document.body.append(dialog);
   dialog.showModal();
-  void change();
+  void showAfter();
 }

@@ -1,10 +1,12 @@
 // A matter's settings and its team: shown to whoever may see the matter, and changed by administrators.
 
-import { type Matter, type MatterSettings, neverSet, type rest } from "../client";
+import { isFinal, type Matter, type MatterSettings, neverSet, type rest } from "../client";
+import { change, fetchFor } from "../ui/changes";
 import { h } from "../ui/dom";
 import { smallDialog, tell } from "../ui/frame";
 import { nameOf } from "../ui/matter-choice";
 import type { Visit } from "../ui/visit";
+import { reapply } from "./reapply";
 import { roleChoice, verbs } from "./roles";
 
 const providers = { openai: "OpenAI", anthropic: "Anthropic" };
@@ -31,15 +33,15 @@ export function describeMatter(matter: Matter): HTMLElement {
   );
 }
 
-/** Settles once its dialog is closed. With no ID, it makes a new matter. */
-export async function openMatter(visit: Visit, id?: string): Promise<void> {
-  const matter = id === undefined ? undefined : await visit.client.matter(id);
-  const close = () => dialog.close();
+/** Settles once its dialog is closed. With no ID, it makes a new matter. `savedLate` hears of a change that was made after that. */
+export async function openMatter(visit: Visit, id?: string, savedLate?: () => void): Promise<void> {
+  const matter = id === undefined ? undefined : await fetchFor(`Show the matter ${id}`, () => visit.client.matter(id));
+  const saved = () => (dialog.open ? dialog.close() : savedLate?.());
   const content =
     matter && visit.me.role !== "administrator"
-      ? [describeMatter(matter), h("button", { onclick: close }, "Done")]
-      : [matterForm(visit, matter, close)];
-  const dialog = smallDialog(matter ? nameOf(matter) : "New matter", ...content);
+      ? [describeMatter(matter), h("button", { onclick: () => dialog.close() }, "Done")]
+      : [matterForm(visit, matter, saved)];
+  const dialog: HTMLDialogElement = smallDialog(matter ? nameOf(matter) : "New matter", ...content);
   await new Promise((resolve) => dialog.addEventListener("close", resolve));
 }
 
@@ -73,13 +75,16 @@ function providerFields(allowed?: string[]) {
 }
 
 /** It saves only over the version that it shows, so that it never undoes a colleague's change. */
-function matterForm({ client }: Visit, matter: (Matter & { etag?: string }) | undefined, close: () => void): HTMLElement {
+function matterForm(visit: Visit, matter: (Matter & { etag: string }) | undefined, saved: () => void, kept?: MatterSettings): HTMLElement {
+  const { client } = visit;
+  const shown = kept ?? matter;
   const id = h("input", { required: true, pattern: "[a-z0-9][a-z0-9_\\-]*", title: "Small letters, digits, - and _", value: matter?.id });
-  const [title, owner] = [h("input", { value: matter?.title }), h("input", { value: matter?.client })];
-  const restricted = h("input", { type: "checkbox", checked: matter?.restricted });
-  const [team, allowed] = [teamFields(matter?.team ?? []), providerFields(matter?.providers)];
+  const [title, owner] = [h("input", { value: shown?.title }), h("input", { value: shown?.client })];
+  const restricted = h("input", { type: "checkbox", checked: shown?.restricted });
+  const [team, allowed] = [teamFields(shown?.team ?? []), providerFields(shown?.providers)];
   const complaint = h("p", { class: "complaint", role: "alert" });
-  if (matter?.conflict) complaint.textContent = "Two changes were made at once, and this is the stricter of each. Check it, and save.";
+  if (kept) complaint.textContent = "Someone else has just changed this matter. Here are your changes on top of that. Check it, and save.";
+  else if (matter?.conflict) complaint.textContent = "Two changes were made at once, and this is the stricter of each. Check it, and save.";
   async function onsubmit(event: Event): Promise<void> {
     event.preventDefault();
     const settings: MatterSettings = {
@@ -89,15 +94,29 @@ function matterForm({ client }: Visit, matter: (Matter & { etag?: string }) | un
       restricted: restricted.checked,
       providers: allowed.values(),
     };
+    const [name, dialog] = [id.value, form.closest("dialog")!];
+    /** Gives the matter as it is now, if a colleague's change has met this one. */
+    async function save() {
+      tellOfWaiting(await client.setMatter(name, settings, matter?.etag ?? neverSet));
+      return client.matter(name).then(
+        (now) => (now.conflict ? now : undefined),
+        () => undefined, // The person may have left its team.
+      );
+    }
+    const describe = (met?: Matter & { etag: string }) => (met ? "It met another change, and the stricter of each holds." : "It was done.");
     try {
-      tellOfWaiting(await client.setMatter(id.value, settings, matter?.etag ?? neverSet));
-      close();
+      const met = await change(client, `Save the matter ${name}`, save, { dialog, describe }).catch((error: unknown) =>
+        matter && isFinal(error) && error.code === "changed" ? client.matter(name) : Promise.reject(error),
+      );
+      if (met && dialog.open) form.replaceWith(matterForm(visit, met, saved, reapply(matter ?? {}, settings, met)));
+      else saved();
     } catch (error) {
       const isTaken = !matter && (error as { code?: string }).code === "changed";
       complaint.textContent = isTaken ? "A matter has that ID already." : (error as Error).message;
     }
   }
-  return h(
+  const cancel = h("button", { type: "button", onclick: () => form.closest("dialog")!.close() }, "Cancel");
+  const form: HTMLElement = h(
     "form",
     { class: "matter", onsubmit },
     !matter && h("label", {}, "ID, with which its documents' names begin", id),
@@ -107,6 +126,7 @@ function matterForm({ client }: Visit, matter: (Matter & { etag?: string }) | un
     h("label", { class: "tick" }, restricted, "Restricted: nobody outside the team may read it, not even an administrator"),
     allowed.dom,
     complaint,
-    h("div", { class: "row" }, h("button", { class: "primary" }, "Save"), h("button", { type: "button", onclick: close }, "Cancel")),
+    h("div", { class: "row" }, h("button", { class: "primary" }, "Save"), cancel),
   );
+  return form;
 }

@@ -1,7 +1,7 @@
 import { isFinal, type Review, type Suggestion } from "../client";
 import type { EditorContext } from "../editor/context";
 import { h } from "../ui/dom";
-import { number, plural, sentence } from "../ui/words";
+import { authorName, number, plural, sentence } from "../ui/words";
 import { byline, openDialog } from "./parts";
 
 /** Without HTTP/2, which needs TLS, a browser has six connections to a node, and typing needs two of them. */
@@ -44,14 +44,15 @@ export async function showByAuthor(editor: EditorContext, review: Review, mayDec
     list.replaceChildren(...[...groups.values()].sort((a, b) => rank(b) - rank(a)).map(row));
   }
 
-  async function decideAll(verdict: "accept" | "reject", ids: string[], comments: string[] = []): Promise<void> {
-    const steps = [...ids.map((id) => () => review[verdict](id, signal)), ...comments.map((id) => () => review.deleteComment(id))];
+  async function decideAll(what: string, verdict: "accept" | "reject", ids: string[], comments: string[] = []): Promise<void> {
+    const steps = [...ids.map((id) => () => review[verdict](id)), ...comments.map((id) => () => review.deleteComment(id))];
     const queue = steps.values();
     let [done, passed] = [0, 0];
-    const work = async () => {
+    // Those that have been sent are followed to their answers, so that the count is true.
+    const work = async (cancelled: AbortSignal) => {
       for (const step of queue) {
+        if (cancelled.aborted) return;
         try {
-          signal.throwIfAborted();
           await step();
           done++;
         } catch (error) {
@@ -63,16 +64,19 @@ export async function showByAuthor(editor: EditorContext, review: Review, mayDec
     };
     list.inert = true;
     dialog.querySelector("button")!.focus();
-    await editor.irreversibly(`${verdict} an author's suggestions`, Promise.all(Array.from({ length: atOnce() }, work)));
+    const verb = comments.length > 0 ? "cleared" : `${verdict}ed`;
+    const all = (cancelled: AbortSignal) => Promise.all(Array.from({ length: atOnce() }, () => work(cancelled)));
+    const describe = () => `${number(done)} of ${number(steps.length)} were ${verb}.`;
+    await editor.irreversibly(`${verdict} an author's suggestions`, editor.change(what, all, { dialog, describe }));
     const left = passed > 0 ? `; ${number(passed)} had become outdated or been decided otherwise` : "";
-    await count(`${number(done)} ${comments.length > 0 ? "cleared" : `${verdict}ed`}${left}. `);
+    await count(`${number(done)} ${verb}${left}. `);
   }
 
   function row({ who, pending, outdated, comments }: Group): HTMLElement {
     const button = (label: string, verdict: "accept" | "reject", ids: string[], remarks: string[] = []) =>
       mayDecide &&
       ids.length + remarks.length > 0 &&
-      h("button", { onclick: () => decideAll(verdict, ids, remarks).catch(complain) }, label);
+      h("button", { onclick: () => decideAll(`${label}: ${authorName(who.author)}`, verdict, ids, remarks).catch(complain) }, label);
     const counts = [
       `${number(pending.length)} pending`,
       ...(outdated.length > 0 ? [`${number(outdated.length)} outdated`] : []),

@@ -1,5 +1,3 @@
-import type { Decision } from "./outbox";
-
 const names: Record<string, string> = {
   accept: "accept a suggestion",
   reject: "reject or withdraw a suggestion",
@@ -12,4 +10,4 @@ const names: Record<string, string> = {
 };
 
 /** What a decision does, to follow "Your last step was to". */
-export const decisionName = ({ path, method }: Decision) => names[method ?? path.split("/").at(-1)!];
+export const decisionName = ({ path, method }: { path: string; method?: string }) => names[method ?? path.split("/").at(-1)!];

@@ -4,6 +4,7 @@ import type { Paragraph, Structure } from "../api/layout";
 import type { Session } from "../client";
 import type { EditorContext } from "../editor/context";
 import { drawNote, isNote } from "../structure/objects";
+import { fetchFor } from "../ui/changes";
 import { h } from "../ui/dom";
 import { tell } from "../ui/frame";
 import { saveFile } from "../ui/word-files";
@@ -25,7 +26,7 @@ export async function paragraphsAt({ client, doc }: Session, at: string): Promis
 export async function openVersion(editor: EditorContext, version: string, name: string, mayRestore: boolean): Promise<void> {
   const { client, doc } = editor.session;
   const body = h("div", { class: "paragraphs earlier" });
-  for (const { label, text, objects = [] } of await paragraphsAt(editor.session, version))
+  for (const { label, text, objects = [] } of await fetchFor(`Open ${name}`, () => paragraphsAt(editor.session, version)))
     if (label || text || objects.length > 0)
       body.append(h("p", {}, !!label && h("b", {}, `${label} `), text), ...objects.filter(isNote).map(drawNote));
   const query = { at: version, any_age: true, clean: true, force: true };
@@ -45,7 +46,7 @@ export async function offerToRestore(
 ): Promise<void> {
   const { view, session } = editor;
   const review = session.client.review(session.doc, session.author);
-  const earlier = await review.textAt({ version });
+  const earlier = await fetchFor("Read that version", () => review.textAt({ version }));
   if (!(await editor.whenSaved(() => false))) return;
   const [base, now] = [session.sync.version, view.text.toString()];
   const differences = differingParagraphs(now, earlier.text);
@@ -56,7 +57,8 @@ export async function offerToRestore(
   if (differences.length > mostParagraphs) body.append(h("p", {}, `And ${number(differences.length - mostParagraphs)} more.`));
 
   const restore = async () => {
-    await editor.irreversibly("restore a version", review.restore(base, version)).finally(() => dialog.close());
+    const restoring = editor.change(`Restore “${title}”`, () => review.restore(base, version), { dialog });
+    await editor.irreversibly("restore a version", restoring).finally(() => dialog.close());
     tell("The text reads as it did then. The history keeps what it replaced.");
     await restored();
   };
@@ -66,5 +68,5 @@ export async function offerToRestore(
     now === earlier.text
       ? "The document has the same words now. Only its formatting and its notes may differ."
       : `Restoring the whole document to this would change ${changes}. Its formatting and its notes would be as they were then, too.`;
-  const dialog = openDialog(title, subtitle, buttons, body);
+  const dialog: HTMLDialogElement = openDialog(title, subtitle, buttons, body);
 }

@@ -1,5 +1,6 @@
 import type { HistoryEntry, Review } from "../client";
 import type { EditorContext } from "../editor/context";
+import { fetchFor } from "../ui/changes";
 import { h } from "../ui/dom";
 import { tell } from "../ui/frame";
 import { authorName, clip, plural, sentence, when } from "../ui/words";
@@ -106,14 +107,15 @@ export class HistoryPanel {
 
   private async revert(author: string, since: string): Promise<void> {
     const name = authorName(author);
-    for await (const { reason, state } of this.review().suggestions({ open: true, fresh: true })) {
-      if (state === "pending" && reason.startsWith(`Undoes what ${author} has done since `))
-        return tell(`Suggestions to undo ${name}'s changes are waiting already. Accept or reject those first.`);
-    }
+    const isProposed = await fetchFor(`Look at ${name}'s changes`, async (signal) => {
+      for await (const { reason, state } of this.review().suggestions({ open: true, fresh: true, signal }))
+        if (state === "pending" && reason.startsWith(`Undoes what ${author} has done since `)) return true;
+    });
+    if (isProposed) return tell(`Suggestions to undo ${name}'s changes are waiting already. Accept or reject those first.`);
     const question = `Suggest undoing everything that ${name} has changed in this document since ${when(since)}? Nothing changes until you accept.`;
     if (!confirm(question)) return;
-    const made =
-      (await this.editor.irreversibly("suggest undoing some changes", this.review().revert(author, since))).suggestions?.length ?? 0;
+    const reverting = this.editor.change(`Suggest undoing ${name}'s changes`, () => this.review().revert(author, since));
+    const made = (await this.editor.irreversibly("suggest undoing some changes", reverting)).suggestions?.length ?? 0;
     tell(made > 0 ? `${plural(made, "suggestion")} would undo ${name}'s changes.` : `Nothing is left of ${name}'s changes since then.`);
   }
 

@@ -1,4 +1,5 @@
 import type { Byline, Review } from "../client";
+import { idInPath } from "../client/path";
 import type { EditorContext } from "../editor/context";
 import type { Change } from "../sync/change";
 import { type Range, touches } from "../sync/positions";
@@ -325,5 +326,12 @@ export class ReviewTools {
     const { note } = commenting;
     const all = note ? [...notes, note].sort((a, b) => a.position - b.position) : notes;
     this.margin.show(all, board.active ?? (note && newCommentKey));
+    // A card that has been drawn again must not look undecided.
+    for (const { key, kind, item } of marks) {
+      const card = this.margin.card(key);
+      const decision = card && this.outbox.decisionOn(`${kind}/${idInPath(item.id)}`);
+      if (decision) card.dataset.waiting = `Waiting to ${decisionName({ path: decision.path!, method: decision.method })}`;
+      else if (card) delete card.dataset.waiting;
+    }
   }
 }

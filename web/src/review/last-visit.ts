@@ -30,7 +30,7 @@ export class LastVisit {
     const [opened, left] = [sync.latest, sessionStorage.getItem(this.key)];
     setInterval(() => document.hidden || this.mark(), markEveryMs);
     document.addEventListener("visibilitychange", () => document.hidden && this.mark());
-    addEventListener("pagehide", () => this.mark());
+    addEventListener("pagehide", () => document.hidden || this.mark()); // Nobody has seen what came to a hidden tab.
     try {
       if (left) await this.put(left).catch(() => {});
       const { version } = await client.link.json<{ version?: string }>(`/v1/docs/${doc}/seen`, { query: this.me });

@@ -4,12 +4,16 @@ import type { Query } from "../client/link";
 import { idInPath } from "../client/path";
 import { claim, loadDraft, outboxKey, outboxKeys, storeDraft } from "../editor/drafts";
 import type { Change } from "../sync/change";
+import { change } from "../ui/changes";
+import { clip, sentence } from "../ui/words";
+import { decisionName } from "./decision-names";
 import { partsOf, type Pasted } from "./pasted";
 
 const afterSignOutMs = 2000;
 /** Browsers finish a request of up to 64 kB for a page that has closed. */
 const keepaliveUnits = 16_000;
 const obsolete = "An earlier version of the editor left this formatting unsaved. The words are saved: check their tables and their look.";
+const decidedAlready = "You have decided this already, and that is waiting for a site.";
 const placeLost = "The document has changed too much since, so its place is lost.";
 
 /** A suggestion, a comment, a decision or an earlier page's formatting that the cluster has yet to confirm. */
@@ -139,15 +143,26 @@ export class Outbox {
    * If the page goes first, the next one sends it, and lists any refusal.
    */
   async decide(decision: Decision): Promise<void> {
-    const item: Outgoing = { ...decision, route: "decision", id: this.session.client.nextID() };
+    const { client } = this.session;
+    const subject = subjectOf(decision.path);
+    if (subject.startsWith("suggestions/") && this.decisionOn(subject)) throw new Error(decidedAlready);
+    const item: Outgoing = { ...decision, route: "decision", id: client.nextID() };
     this.keep(item);
-    const posted = Promise.allSettled([this.decided.get(subjectOf(decision.path))]).then(() => this.post(item));
-    this.decided.set(subjectOf(decision.path), posted);
+    const earlier = Promise.allSettled([this.decided.get(subject)]);
+    const what = `${sentence(decisionName(decision)).slice(0, -1)}: “${clip(decision.about, 60)}”`;
+    const post = (cancelled: AbortSignal) => earlier.then(() => (cancelled.throwIfAborted(), this.post(item)));
+    const posted = change(client, what, post, { isKept: true });
+    this.decided.set(subject, Promise.allSettled([earlier, posted]));
     try {
       await posted;
     } finally {
       this.discard(item);
     }
+  }
+
+  /** The person's decision that has yet to be answered, on something such as `suggestions/ID`. */
+  decisionOn(subject: string): Outgoing | undefined {
+    return this.items.find(({ path, refusal }) => path && !refusal && subjectOf(path) === subject);
   }
 
   discard(item: Outgoing): void {

@@ -11,12 +11,14 @@ export class Versions {
 
   private list = h("div");
   private complaint = h("p", { class: "complaint", role: "alert" });
+  private ownChanges = 0;
 
   constructor(
     private editor: EditorContext,
     mayName: boolean,
     private mayRestore: boolean,
   ) {
+    editor.view.follow((_, own) => own && this.ownChanges++);
     const input = h("input", { placeholder: "Sent to the buyer", "aria-label": "Name for this version", required: true, maxlength: 128 });
     const onsubmit = (event: Event) => {
       event.preventDefault();
@@ -42,8 +44,12 @@ export class Versions {
     const lost = [...input.value].find((character) => /[\p{L}\p{N}]/u.test(character) && slug(character) === "");
     if (lost) throw new Error(`A name can have only the letters a to z and digits, and not “${lost}”.`);
     if (name === "") throw new Error("A name needs at least one Latin letter or digit.");
-    await this.editor.session.saved();
-    await client.call(`/v1/docs/${doc}/versions/${name}`, { method: "PUT", body: { version: sync.version, author } });
+    // Typing has no version until it is saved, and by then that may have later words too.
+    const { ownChanges } = this;
+    if (!(await this.editor.whenSaved(() => false))) return;
+    if (ownChanges !== this.ownChanges) throw new Error("You have typed since, so nothing was named. Press Name again.");
+    const body = { version: sync.version, author };
+    await this.editor.change(`Name this version ${name}`, () => client.call(`/v1/docs/${doc}/versions/${name}`, { method: "PUT", body }));
     input.value = "";
     await this.load();
   }

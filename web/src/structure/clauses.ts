@@ -34,16 +34,18 @@ export class Clauses {
     const isDue = performance.now() - this.askedAt > leastMs + this.editor.view.text.length / unitsPerMs;
     if (!isDue || renumberings === this.renumberings) return;
     this.askedAt = performance.now();
-    const placed = await this.editor.read<OutlinePage>("outline", undefined, { limit: mostHeadings });
+    const placed = await this.editor.readPages<OutlinePage>("outline", mostHeadings);
     if (!placed) return;
     this.renumberings = renumberings;
-    this.known = (placed.answer.headings ?? []).map(({ level, title, from, label = "" }) => ({
-      from: placed.position(from),
-      rank: level,
-      lead: "",
-      label,
-      title,
-    }));
+    this.known = placed.answer
+      .flatMap(({ headings }) => headings ?? [])
+      .map(({ level, title, from, label = "" }) => ({
+        from: placed.position(from),
+        rank: level,
+        lead: "",
+        label,
+        title,
+      }));
     this.starts = Int32Array.from(this.known, (heading) => heading.from);
   }
 }

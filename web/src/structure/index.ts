@@ -2,6 +2,7 @@ import type { Embedded, Styles } from "../api/layout";
 import type { EditorContext } from "../editor/context";
 import type { Heading } from "../editor/headings";
 import type { Placer } from "../editor/set-aside";
+import { Cancelled } from "../ui/changes";
 import { h } from "../ui/dom";
 import { askToErase } from "../ui/erasing";
 import { tell } from "../ui/frame";
@@ -104,8 +105,8 @@ export class StructureTools {
   private async download(edition: Edition): Promise<void> {
     const { sync, doc } = this.editor.session;
     if (!(await this.editor.whenSaved(this.othersUnsaved))) return;
-    await downloadWordFile(this.visit, doc, this.editor.title, sync.version, edition).catch((error) =>
-      tell(`The download failed: ${error.message}`),
+    await downloadWordFile(this.visit, doc, this.editor.title, sync.version, edition).catch(
+      (error) => error instanceof Cancelled || tell(`The download failed: ${error.message}`),
     );
   }
 

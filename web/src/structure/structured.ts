@@ -77,15 +77,8 @@ export class Structured implements Layout {
 
   /** All its paragraphs, unless the cluster does not answer. */
   async wholeDocument(): Promise<Placed<Paragraph[]> | undefined> {
-    const pages: Paragraph[][] = [];
-    const query = { at: this.editor.session.sync.version, limit: pageParagraphs };
-    for (let from = 0; ;) {
-      const page = await this.editor.read<Structure>("structure", undefined, { ...query, from });
-      if (!page) return undefined;
-      pages.push(page.answer.paragraphs ?? []);
-      if (page.answer.next === undefined) return { answer: pages.flat(), position: page.position };
-      from = page.answer.next;
-    }
+    const pages = await this.editor.readPages<Structure>("structure", pageParagraphs);
+    return pages && { ...pages, answer: pages.answer.flatMap(({ paragraphs }) => paragraphs ?? []) };
   }
 
   blocks(lines: Line[], text: FlatText) {

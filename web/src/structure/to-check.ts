@@ -1,4 +1,4 @@
-import { type AtVersion, isFinal, type ItemToCheck } from "../client";
+import { type AtVersion, isRefusal, type ItemToCheck } from "../client";
 import type { EditorContext } from "../editor/context";
 import { movePosition, type Range } from "../sync/positions";
 import { h, setText } from "../ui/dom";
@@ -17,7 +17,6 @@ interface Item extends AtVersion<ItemToCheck> {
 const leastMs = 1000;
 const unitsPerMs = 300;
 const mostItems = 200;
-const patienceMs = 10_000;
 
 const kinds: Record<string, string> = {
   reference: "cross-reference",
@@ -119,10 +118,9 @@ export class ToCheck {
     const typed = items.filter(({ target_at }) => target_at !== undefined);
     const allLive =
       typed.length > 1 &&
-      this.action("Make all live", typed, (now) => this.forGood(this.review.makeLive(now, AbortSignal.timeout(patienceMs))));
+      this.action("Make all live", typed, (now) => this.forGood("Make references live", () => this.review.makeLive(now)));
     const all =
-      unsure.length > 1 &&
-      this.action("Confirm all", unsure, (now) => this.forGood(this.review.confirm(now, AbortSignal.timeout(patienceMs))));
+      unsure.length > 1 && this.action("Confirm all", unsure, (now) => this.forGood("Confirm some items", () => this.review.confirm(now)));
     return h(
       "section",
       {},
@@ -133,22 +131,22 @@ export class ToCheck {
 
   private card(item: Item): HTMLElement {
     const { view, session } = this.editor;
-    const signal = () => AbortSignal.timeout(patienceMs);
     const show = () => {
       const place = this.items.find(({ id }) => id === item.id)?.place;
       if (place) (view.select(place.from, place.to, "center"), view.focus());
     };
     const place = async () => {
       const { from, to } = view.selection;
+      const [base, offsets] = [session.sync.version, this.editor.offsets({ from, to })];
       const needsWords = item.reason === "lost" && ["link", "reference", "field", "control"].includes(item.kind);
       if (needsWords && from === to) tell("Select the words that it should be on, and press Place here again.");
-      else if (!view.refuses())
-        await this.forGood(this.review.place(item, session.sync.version, this.editor.offsets({ from, to }), signal()));
+      else if (!view.refuses()) await this.forGood("Place an item", () => this.review.place(item, base, offsets));
     };
     const buttons = [
       item.place && h("button", { onclick: show }, "Show"),
-      item.target_at !== undefined && this.action("Make it live", [item], (now) => this.forGood(this.review.makeLive(now, signal()))),
-      item.place && this.action("Confirm", [item], (now) => this.forGood(this.review.confirm(now, signal()))),
+      item.target_at !== undefined &&
+        this.action("Make it live", [item], (now) => this.forGood("Make a reference live", () => this.review.makeLive(now))),
+      item.place && this.action("Confirm", [item], (now) => this.forGood("Confirm an item", () => this.review.confirm(now))),
       canBePlaced(item) && this.action("Place here", [item], place),
       canBeRemoved(item) && this.action("Remove", [item], ([now]) => this.remove(now)),
     ];
@@ -164,12 +162,12 @@ export class ToCheck {
     const { client, doc, author } = this.editor.session;
     const reason = `Removed the ${kinds[kind] ?? kind.replace("_", " ")}${text ? `: ${clip(text, 400).toWellFormed()}` : ""}`;
     const body = { id: client.nextID(), base, author, reason, operations: [{ op: "remove_object", id }] };
-    await client.write(doc, "structure", { body }, AbortSignal.timeout(patienceMs));
+    await this.editor.change("Remove an item", () => client.write(doc, "structure", { body }));
     this.structured.steps.noteRemoval(id);
   }
 
-  private forGood(work: Promise<unknown>): Promise<unknown> {
-    return this.editor.irreversibly("deal with something to check", work);
+  private forGood(what: string, work: () => Promise<unknown>): Promise<unknown> {
+    return this.editor.irreversibly("deal with something to check", this.editor.change(what, work));
   }
 
   private get review() {
@@ -188,7 +186,7 @@ export class ToCheck {
       try {
         if (listed.length > 0) await act(listed);
       } catch (error) {
-        tell(isFinal(error) ? `That was not done: ${error.message}` : "No site has answered. Look at the list again when one does.");
+        tell(isRefusal(error) ? `That was not done: ${error.message}` : (error as Error).message);
       }
       [this.isDue, this.askedAt] = [true, -Infinity];
     };

@@ -1,4 +1,4 @@
-import { isFinal } from "../client";
+import { change } from "./changes";
 import { h } from "./dom";
 import { goAndTell, smallDialog } from "./frame";
 import type { Visit } from "./visit";
@@ -11,17 +11,16 @@ export function askToErase({ client }: Visit, doc: string, title: string): void 
   const complaint = h("p", { class: "complaint", role: "alert" });
   const onsubmit = async (event: Event) => {
     event.preventDefault();
-    [form.inert, complaint.textContent] = [true, "Erasing…"];
+    [button.disabled, input.disabled, complaint.textContent] = [true, true, "Erasing…"];
     try {
-      await client.erase(doc);
+      await change(client, `Erase “${title}”`, () => client.erase(doc), { dialog });
       goAndTell("/", `“${title}” has been erased.`);
     } catch (error) {
-      if (!isFinal(error)) throw error;
-      [form.inert, complaint.textContent] = [false, sentence(error.message)];
+      [button.disabled, input.disabled, complaint.textContent] = [false, false, sentence((error as Error).message)];
     }
   };
   const buttons = h("div", { class: "row" }, button, h("button", { type: "button", onclick: () => dialog.close() }, "Cancel"));
-  const form: HTMLElement = h("form", { onsubmit }, h("label", {}, `Type ${doc} to confirm`, input), complaint, buttons);
+  const form = h("form", { onsubmit }, h("label", {}, `Type ${doc} to confirm`, input), complaint, buttons);
   const warning = h("p", {}, "Its text, versions, history and comments go from every site. Nobody can undo this.");
   const dialog: HTMLDialogElement = smallDialog(`Erase “${title}”?`, warning, form);
 }

@@ -32,10 +32,17 @@ export function tell(message: string, offer?: HTMLElement): void {
   endNotice();
   const close = h("button", { class: "link", onclick: () => notice.remove() }, "Close");
   const notice: HTMLElement = h("div", { class: "notice", role: "alert" }, message, offer, close);
-  // A modal dialog covers all that is not within it. The sign-in box gets no notice, since that may quote the contract.
+  showOnTop(notice);
+}
+
+/** Puts a message where it can be read and pressed, and has it outlast any dialog. A modal dialog covers all that is not within it. */
+export function showOnTop(message: HTMLElement): void {
+  // The sign-in box gets none, since a message may quote the contract.
   const dialog = [...document.querySelectorAll("dialog:modal:not(.asking)")].at(-1);
-  (dialog ?? document.body).append(notice);
-  const outlast = () => notice.parentNode === dialog && !document.querySelector("body > .notice") && document.body.append(notice);
+  const top = dialog ?? document.body;
+  if (message.parentNode === top) return;
+  top.append(message);
+  const outlast = () => message.parentNode === dialog && !document.querySelector(`body > .${message.className}`) && showOnTop(message);
   dialog?.addEventListener("close", outlast, { once: true });
 }
 

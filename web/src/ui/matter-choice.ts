@@ -1,6 +1,7 @@
 // Asks which matter a document belongs in.
 
 import { type Client, isFinal, type Matter } from "../client";
+import { fetchFor } from "./changes";
 import { h } from "./dom";
 import { smallDialog } from "./frame";
 
@@ -82,7 +83,7 @@ export function chooseMatter(client: Client, known: Known, { detail, action, all
  * A document's name puts it in its matter from the first moment. Someone who has no matters is not asked.
  */
 export async function askForStart(client: Client, action: string): Promise<string | undefined> {
-  const known = await firstMatters(client);
+  const known = await fetchFor("List the matters", () => firstMatters(client));
   if (known.matters.length === 0) return "";
   const matter = await chooseMatter(client, known, { detail: "The matter decides who may read it.", action, allowsNone: true });
   return matter && `${matter}.`;

@@ -1,6 +1,7 @@
 // Word files in and out of the browser.
 
 import { type Client, isFinal, Uncertain } from "../client";
+import { change, fetchFor } from "./changes";
 import { h } from "./dom";
 import { endNotice, goAndTell, smallDialog, tell } from "./frame";
 import { askForStart } from "./matter-choice";
@@ -9,6 +10,7 @@ import { nameFor, sentence, toTitle } from "./words";
 
 const mostNamesakes = 20;
 const downloadPatienceMs = 20_000;
+const writing = "Write the Word file";
 const forbiddenName =
   "a document is named after its file, and you may not add one of this name. " +
   "Rename the file to begin as your matter's documents do, or ask an administrator.";
@@ -60,15 +62,26 @@ interface Outcome {
 /** A single new document opens. Several are shown in the list. */
 export async function openWordFiles(visit: Visit, files: File[]): Promise<void> {
   if (!mayEdit(visit.me)) return tell("Your credential does not let you add documents.");
-  const outcomes: Outcome[] = [];
-  const start = files.some(isWordFile) ? await askForStart(visit.client, "Open").catch((error: Error) => void tell(error.message)) : "";
-  if (start === undefined) return;
-  for (const file of files) outcomes.push(await addDocument(visit, start, file));
-  const docs = outcomes.flatMap(({ doc }) => doc ?? []);
-  const report = outcomes.map(({ report }) => report).join(" ");
-  if (docs.length === 0) return tell(report);
+  const complain = (error: Error) => void tell(error.message);
+  const start = files.some(isWordFile) ? await askForStart(visit.client, "Open").catch(complain) : "";
+  const added = start === undefined ? undefined : await addDocuments(visit, start, files).catch(complain);
+  if (!added) return;
+  const { docs, report, isCancelled } = added;
+  if (docs.length === 0 || isCancelled) return tell(report);
   const unchanged = location.pathname.startsWith("/d/") ? " The document that was open is unchanged." : "";
   goAndTell(docs.length === 1 ? `/d/${docs[0]}` : "/", report + unchanged);
+}
+
+function addDocuments(visit: Visit, start: string, files: File[], dialog?: HTMLDialogElement) {
+  async function add(cancelled: AbortSignal) {
+    const outcomes: Outcome[] = [];
+    for (const file of files)
+      outcomes.push(cancelled.aborted ? { report: `${file.name} was not added.` } : await addDocument(visit, start, file));
+    const report = outcomes.map(({ report }) => report).join(" ");
+    return { docs: outcomes.flatMap(({ doc }) => doc ?? []), report, isCancelled: cancelled.aborted };
+  }
+  const what = `Add ${files.map(({ name }) => name).join(", ")}`;
+  return change(visit.client, what, add, { dialog, interrupts: true, describe: ({ report }) => report });
 }
 
 /** Reuses a precedent. The copy is the clean file that the other side could have, so no comment, suggestion or history goes to another matter. */
@@ -79,11 +92,11 @@ export function askToCopy(visit: Visit, doc: string, title: string, version: str
     event.preventDefault();
     try {
       const file = await wordFileOf(visit, doc, version, { clean: true });
-      const start = file && (await askForStart(visit.client, "Add it"));
+      const start = file && dialog.open ? await askForStart(visit.client, "Add it") : undefined;
       if (start === undefined) return;
-      const made = await addDocument(visit, start, new File([file!], `${input.value}.docx`));
+      const made = await addDocuments(visit, start, [new File([file!], `${input.value}.docx`)], dialog);
       endNotice();
-      if (made.doc) goAndTell(`/d/${made.doc}`, `This is a new document, made from “${title}”.`);
+      if (made.docs.length > 0 && !made.isCancelled) goAndTell(`/d/${made.docs[0]}`, `This is a new document, made from “${title}”.`);
       else complaint.textContent = made.report;
     } catch (error) {
       complaint.textContent = sentence((error as Error).message);
@@ -91,7 +104,7 @@ export function askToCopy(visit: Visit, doc: string, title: string, version: str
   };
   const buttons = [h("button", { class: "primary" }, "Create"), h("button", { type: "button", onclick: () => dialog.close() }, "Cancel")];
   const detail = h("p", {}, "It gets the agreed text with its formatting, and no comments, suggestions or history.");
-  const dialog = smallDialog(
+  const dialog: HTMLDialogElement = smallDialog(
     "New from this document",
     detail,
     h("form", { onsubmit }, input, complaint, h("div", { class: "row" }, ...buttons)),
@@ -183,11 +196,11 @@ export async function downloadWordFile(
 /** It gives nothing if the person takes a warning to heart. */
 async function wordFileOf({ client }: Visit, doc: string, version: string, query: Edition["query"]): Promise<Blob | undefined> {
   const [review, first] = [client.review(doc), { fresh: true, limit: 1, signal: AbortSignal.timeout(downloadPatienceMs) }];
-  const [conflict, item] = await Promise.all([review.conflicts(first).next(), review.toCheck(first).next()]);
+  const [conflict, item] = await fetchFor(writing, () => Promise.all([review.conflicts(first).next(), review.toCheck(first).next()]));
   if ((!conflict.done && !confirm(unsettledWarning)) || (!item.done && !confirm(uncheckedWarning))) return;
   const isUnsettled = !conflict.done || !item.done;
   const download = (force: boolean): Promise<Blob> =>
-    client.exportWord(doc, { ...query, after: version, force }, AbortSignal.timeout(downloadPatienceMs));
+    fetchFor(writing, () => client.exportWord(doc, { ...query, after: version, force }, AbortSignal.timeout(downloadPatienceMs)));
   return download(isUnsettled).catch((error: unknown) => {
     if (!isFinal(error) || error.code !== "unsettled") throw error;
     const why = sentence(error.message.slice(0, error.message.lastIndexOf(":")));
