@@ -86,7 +86,6 @@ test("a change ends as the page says", { concurrency: 3 }, async (t) => {
       return t.test(`${title}, lost ${loss}${cancels ? ", cancelled" : ""}`, async (t) => {
         const person = await Person.arrive(browser, "ignored");
         t.after(() => person.computer.close());
-        if (process.env.PATIENCE) person.computer.setDefaultTimeout(Number(process.env.PATIENCE));
         await person.computer.addInitScript((secret) => location.host && sessionStorage.setItem("credential", secret), credential);
         await check(action, { client, person, page: person.page, name: `case-${i}-${j}`, issue }, urls[0], loss, cancels);
       });

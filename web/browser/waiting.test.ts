@@ -37,9 +37,10 @@ test("a card whose decision is waiting says so, and takes no other", async (t) =
   await ada.computer.setOffline(true);
   await press(ada, "Accept");
   await ada.page.focus(".ProseMirror");
-  await ada.press("Control+End");
+  const scrollTo = (top: number) => ada.page.$eval(".sheet", (sheet, top) => sheet.scrollTo({ top, behavior: "instant" }), top);
+  await scrollTo(1e6);
   await ada.page.waitForSelector(".of-suggestions", { state: "detached" });
-  await ada.press("Control+Home");
+  await scrollTo(0);
   await ada.page.waitForSelector(".of-suggestions[data-waiting='Waiting to accept a suggestion']");
   await press(ada, "Reject");
   await ada.page.waitForSelector(".notice >> text=You have decided this already");
@@ -65,7 +66,7 @@ test("a named version has no words that were typed later", async (t) => {
   await nameAndType("second", "Two. ");
   await ada.computer.setOffline(false);
   await ada.indicates("saved");
-  await ada.reads(".versions li option, .panel label:has-text('From') option", "first");
+  await ada.reads(".panel label:has-text('From') option", "first");
   const { client } = cluster.sites[0];
   assert.equal((await client.call<{ text: string }>("/v1/docs/named/versions/first")).text, "Pay in 30 days.");
   await pause(1000);

@@ -26,11 +26,23 @@ export class LastVisit {
 
   /** The person can work without it, so no failure is shown. */
   async start(): Promise<void> {
-    const { client, doc, sync } = this.editor.session;
-    const [opened, left] = [sync.latest, sessionStorage.getItem(this.key)];
+    const { sync } = this.editor.session;
     setInterval(() => document.hidden || this.mark(), markEveryMs);
     document.addEventListener("visibilitychange", () => document.hidden && this.mark());
-    addEventListener("pagehide", () => document.hidden || this.mark()); // Nobody has seen what came to a hidden tab.
+    addEventListener("pagehide", () => this.mark());
+    // Nobody sees what comes to a hidden tab, so coming back to it is a new visit.
+    this.editor.onEdits((edits) => {
+      const isOthers = edits.some(({ id, patches }) => patches?.length && !id?.startsWith(`${sync.writer}:`));
+      if (!document.hidden || !this.isMoving || !isOthers) return;
+      this.isMoving = false;
+      document.addEventListener("visibilitychange", () => document.hidden || this.arrive(sync.latest), { once: true });
+    });
+    await this.arrive(sync.latest);
+  }
+
+  private async arrive(opened: string): Promise<void> {
+    const { client, doc } = this.editor.session;
+    const left = sessionStorage.getItem(this.key);
     try {
       if (left) await this.put(left).catch(() => {});
       const { version } = await client.link.json<{ version?: string }>(`/v1/docs/${doc}/seen`, { query: this.me });
@@ -67,7 +79,7 @@ export class LastVisit {
       }
     };
     const decline = () => ((this.dom.hidden = true), this.moveOn());
-    this.dom.append(
+    this.dom.replaceChildren(
       h("button", { class: "tab", onclick: look }, label),
       h("button", { class: "tab", "aria-label": "Mark as seen", title: "Mark as seen", onclick: decline }, "×"),
     );
