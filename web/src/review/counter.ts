@@ -2,6 +2,7 @@ import { isFinal, type Suggestion } from "../client";
 import { idInPath } from "../client/path";
 import type { EditorContext } from "../editor/context";
 import { draftKey, RemarkForm } from "../editor/remark-form";
+import { attention, Cancelled } from "../ui/changes";
 import { type Child, h } from "../ui/dom";
 import { smallDialog } from "../ui/frame";
 import { clip, sentence } from "../ui/words";
@@ -44,15 +45,14 @@ export function askForCounter(editor: EditorContext, mark: SuggestionMark, decid
   const ask = (words: string, complaint = "") => {
     const send = (typed: string) => {
       dialog.close();
+      const attended = attention("Counter their change");
       const body = { base: item.version, text: typed };
       decide({ path: `suggestions/${idInPath(item.id)}/counter`, about: clip(`${patch.old} → ${patch.new}`, 400), typed, body }).catch(
-        (error) =>
-          ask(
-            typed,
-            isFinal(error) && error.status === 409
-              ? "Their change has just been decided, or its words have changed."
-              : sentence(error.message),
-          ),
+        async (error) => {
+          const isLate = isFinal(error) && error.status === 409;
+          if (!(error instanceof Cancelled)) await attended();
+          ask(typed, isLate ? "Their change has just been decided, or its words have changed." : sentence(error.message));
+        },
       );
     };
     const result = h("p", { class: "words result", "aria-live": "polite" });

@@ -50,7 +50,7 @@ export async function change<T>(
   work: (cancelled: AbortSignal) => Promise<T>,
   terms: Terms<T> = {},
 ): Promise<T> {
-  const [line, stop, began, keysBefore] = [new WaitingLine(what), new AbortController(), performance.now(), keysTyped];
+  const [line, stop, began, attended] = [new WaitingLine(what), new AbortController(), performance.now(), attention(what)];
   const cancel = () => stop.abort(new Cancelled());
   const doubt = () => line.say("doubt", "It had been sent already, so it may have happened. This page will say once a site answers.");
   terms.dialog?.addEventListener("close", cancel);
@@ -74,7 +74,7 @@ export async function change<T>(
   } finally {
     atRisk.delete(line);
     terms.dialog?.removeEventListener("close", cancel);
-    if (terms.interrupts && !stop.signal.aborted) await untilAttended(what, keysBefore);
+    if (terms.interrupts && !stop.signal.aborted) await attended();
   }
 }
 
@@ -83,18 +83,22 @@ export async function change<T>(
  * waits for them, since a dialog would swallow their next keys. It throws `Cancelled` if they give up.
  */
 export async function fetchFor<T>(what: string, read: (cancelled: AbortSignal) => Promise<T>): Promise<T> {
-  const [line, stop, keysBefore] = [new WaitingLine(what), new AbortController(), keysTyped];
+  const [line, stop, attended] = [new WaitingLine(what), new AbortController(), attention(what)];
   line.say("waiting", "Waiting for a site.", ["Cancel it", () => stop.abort(new Cancelled())]);
   const answer = await unlessCancelled(read(stop.signal), stop.signal).finally(() => line.remove());
-  await untilAttended(what, keysBefore);
+  await attended();
   return answer;
 }
 
-async function untilAttended(what: string, keysBefore: number): Promise<void> {
-  if (keysTyped === keysBefore) return;
-  const line = new WaitingLine(what);
-  await new Promise<void>((resolve) => line.say("ready", "A site has answered.", ["Continue", resolve]));
-  line.remove();
+/** Gives what to wait for before an answer takes the focus. That is a press of Continue, if the person types between now and then. */
+export function attention(what: string): () => Promise<void> {
+  const keysBefore = keysTyped;
+  return async () => {
+    if (keysTyped === keysBefore) return;
+    const line = new WaitingLine(what);
+    await new Promise<void>((resolve) => line.say("ready", "A site has answered.", ["Continue", resolve]));
+    line.remove();
+  };
 }
 
 /** A fresh read takes two sites, as a change does. After a refusal, the change itself will be told what is wrong. */

@@ -189,7 +189,7 @@ export async function downloadWordFile(
   version: string,
   { query, suffix }: Edition,
 ): Promise<void> {
-  const agreement = "clean" in query ? await agreementOn(visit.client, doc) : undefined;
+  const agreement = "clean" in query ? await fetchFor(writing, () => agreementOn(visit.client, doc)) : undefined;
   if (agreement?.doubt && !confirm(`${agreement.doubt}\n\nDownload it anyway?`)) return;
   const file = await wordFileOf(visit, doc, version, query);
   if (!file) return;
