@@ -171,7 +171,9 @@ const [site, observer] = cluster.sites;
 if (word) await markClauses();
 const done = new AbortController();
 const sites = cluster.sites.map(({ name, url }) => `--site=${name}=${url}`);
-const load = spawn(`${binary}-lab`, ["bench", "peak", "--plain", `--doc=${doc}`, `--rate=${rate}`, "--duration=30m", ...sites], { stdio: "ignore" });
+const load = spawn(`${binary}-lab`, ["bench", "peak", "--plain", `--doc=${doc}`, `--rate=${rate}`, "--duration=30m", ...sites], {
+  stdio: "ignore",
+});
 process.on("exit", () => load.kill());
 const loadEnded = once(load, "exit");
 try {

@@ -149,7 +149,7 @@ test("a contract is negotiated through three rounds", async (t) => {
   await ada.drop("Final.docx", contract(agreed, { 1: "Fees are in pounds sterling.", 4: "Signed for." }));
   await page.waitForSelector("dialog[open]");
   await page.getByRole("button", { name: "It answers turn 3" }).click();
-  await ada.reads(".notice", "Final.docx answers turn 3. It has 0 new changes and 0 new comments.Close");
+  await ada.reads(".notice", "Final.docx answers turn 3. It has 0 new changes and 0 new comments. Our text is the same as theirs.Close");
   await ada.reads(".turns h3", "turn 3", "turn 2", "turn 1");
   assert.equal(await newest(site, doc), `${agreed.join("\n")}\n`);
 });
