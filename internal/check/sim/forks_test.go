@@ -11,8 +11,13 @@ import (
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
-// override gives the operator's command at every node of a site.
 func (g *groups) override(at, gone mesh.Site) {
+	g.orderOverride(at, gone)
+	g.expectEditsAt(at, "after the override")
+}
+
+// orderOverride gives the operator's command at every node of a site.
+func (g *groups) orderOverride(at, gone mesh.Site) {
 	for _, m := range g.at(at) {
 		for shard := range m.node.directory.Layout().Mine.Each() {
 			if h := m.node.replicas.Current(shard); h != nil {
@@ -21,7 +26,6 @@ func (g *groups) override(at, gone mesh.Site) {
 		}
 	}
 	g.run(3 * time.Second)
-	g.expectEditsAt(at, "after the override")
 }
 
 // leaveOutARunningSite has A and C retire B. A is then cut off as B returns, and an override that loses nothing leaves it out.
@@ -112,15 +116,18 @@ func TestDisksThatAnOverrideLeftOutAreSetAsideThoughAllSitesBootTogether(t *test
 	}
 }
 
-// After the override, nodes and whole sites stop, start and are cut off in any order. No disk is lost, so no edit may be, and no operator is needed.
+// After the override, nodes and whole sites stop, start and are cut off in any order, and the operator takes any further override that is called free.
+// No disk is lost, so no edit may be, and no operator is needed at the end.
 func TestASiteThatAnOverrideLeftOutMayReturnAtAnyTime(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, max(*groupSeeds/4, 2), func(seed uint64, trace io.Writer) error {
 		g := newGroups(seed, trace)
+		g.setup.Seals = seed%2 == 1
 		faults := func() {
-			for range 3 + g.rand.IntN(5) {
+			for range 3 + g.rand.IntN(6) {
 				g.drawLastingFault()
-				g.editFor(pick(g.World, 0, g.upTo(time.Second), g.upTo(6*time.Second)))
+				g.editFor(pick(g.World, 0, g.upTo(time.Second), g.upTo(6*time.Second), g.upTo(20*time.Second)))
+				g.overrideIfFree(g.anySite())
 			}
 		}
 		return g.play(seed, g.settle, g.leaveOutARunningSite, faults, g.healEverything, g.settle, g.auditGroups)
@@ -130,11 +137,14 @@ func TestASiteThatAnOverrideLeftOutMayReturnAtAnyTime(t *testing.T) {
 // drawLastingFault begins or ends one that does not end by itself.
 func (g *groups) drawLastingFault() {
 	some := pick(g.World, g.at(g.anySite()), []*machine{g.anyMachine()})
-	switch g.rand.IntN(6) {
+	switch g.rand.IntN(8) {
 	case 0, 1, 2:
 		g.tracef("%v stop", some)
 		g.stopAll(some...)
 	case 3:
+		g.tracef("%v are cut off", some)
+		g.block(some, slices.DeleteFunc(slices.Clone(g.machines), func(m *machine) bool { return slices.Contains(some, m) }), true, 1)
+	case 4, 5:
 		g.tracef("%v start", some)
 		for _, m := range some {
 			if m.node == nil {
@@ -144,5 +154,32 @@ func (g *groups) drawLastingFault() {
 	default:
 		g.tracef("the links mend")
 		clear(g.blocked)
+	}
+}
+
+// overrideIfFree acts only if all of a site's nodes run, miss the same site, and call every shard free.
+func (g *groups) overrideIfFree(at mesh.Site) {
+	var silent mesh.SiteSet
+	for _, m := range g.at(at) {
+		if m.node == nil {
+			return
+		}
+		layout := m.node.directory.Layout()
+		for shard := range layout.Mine.Each() {
+			survivors := m.node.directory.Survivors(shard, layout, true)
+			if view.CostOfOverride(survivors, layout.Table.Forks[shard]).Covering == 0 {
+				return
+			}
+			for site := range mesh.Everyone.All() {
+				if survivors[site] == nil {
+					silent = silent.With(site)
+				}
+			}
+		}
+	}
+	if silent.Len() == 1 {
+		g.tracef("%s overrides %s", siteName(at), siteName(silent.First()))
+		g.leftOut |= silent
+		g.orderOverride(at, silent.First())
 	}
 }
