@@ -29,6 +29,10 @@ It is enough that one of two rival histories begins a timeline. So a reboot in p
 Our wrong guess was that a plain timeline would do. Several rules take a timeline for a sign that all three sites agreed, or that something was given up. In the scenario `forgotten-view-above-the-ballots`, the one true disk then stopped as abandoned.
 By reading, a retired site and a blank copy of it could also have outvoted the only good disk. So such a fork is marked as a branch, and those rules compare trunks, as if it had not happened. A build of 0.4 drops the mark, and takes a branch for a trunk.
 
+## What the random runs found
+
+`TestASiteThatAnOverrideLeftOutMayReturnAtAnyTime` draws stops, cuts and further overrides in node groups. One seed of the first 40 set an ordinary old copy aside: the site that was left out counted as one of the two that supersede it. Those two must now both be on the copy's trunk, or both on another.
+
 ## Left
 
 - Views that a build before 0.4 made have neither leaps nor branches. To fence those, every view would need a mark that is set once a format is on. The limit stays.

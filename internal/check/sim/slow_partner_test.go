@@ -149,3 +149,34 @@ func TestAHandoffFromAMissedHostOutlastsACrash(t *testing.T) {
 		directory.SetOutOfService(false)
 	})
 }
+
+// The node's own pledge falls due while its disk hangs, and before its neighbours have their copies.
+func TestANodeWhoseDiskHangsJustBeforeARetirementHandsItsShardsOver(t *testing.T) {
+	eachFailingPartner(t, func(s *slowPartner) {
+		s.editFor(s.setup.Tuning.RetireAfter - 100*time.Millisecond - s.upTo(500*time.Millisecond))
+		n := s.slow.node
+		n.stalled = true
+		s.after(400*time.Millisecond, func() { n.directory.SetSlowDisk(true) })
+		s.after(5*time.Second, s.slow.hang)
+	})
+}
+
+// A node with a full disk is out of service, and is never called slow.
+func TestANodeThatFailsBeforeARetirementHandsItsShardsOver(t *testing.T) {
+	eachFailingPartner(t, func(s *slowPartner) {
+		s.editFor(3*time.Second + s.upTo(8*time.Second))
+		s.slow.hang()
+	})
+}
+
+// eachFailingPartner loses a site, and has a disk at another fail. Its node crashes in the end.
+func eachFailingPartner(t *testing.T, fail func(*slowPartner)) {
+	eachSlowPartner(t, func(s *slowPartner) {
+		s.slow, s.partner, s.lost = pick(s.World, s.at(0)...), 1, 2
+		s.block(s.at(s.lost), s.machines, true, 1)
+		fail(s)
+		s.editFor(8 * time.Second)
+		s.expectEditsAt(s.partner, "beside the failed disk")
+		s.stop(s.slow)
+	})
+}

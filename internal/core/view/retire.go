@@ -27,6 +27,19 @@ func (m *Machine) Retiring() bool { return m.retirement.asked }
 // PutOffPledge is for the moment before a handoff beside a lost site. A pledge would leave the successor nothing to inherit, and so no quorum.
 func (m *Machine) PutOffPledge(putOff bool) { m.retirement.putOff = putOff }
 
+// withdrawUnsyncedPledge takes back a pledge that nobody has been shown, since its write may hang for good.
+// If that write does end, the disk has a pledge on which nobody has acted, and that only makes a later incarnation more careful.
+func (m *Machine) withdrawUnsyncedPledge() {
+	if m.synced.Pledge != 0 || m.retirement.pledged != m.current.Ballot {
+		return
+	}
+	m.state.Pledge, m.retirement.pledged = 0, Ballot{}
+	for i := range m.saves {
+		m.saves[i].state.Pledge = 0
+	}
+	m.save(nil)
+}
+
 // StaysInheritable reports whether PutOffPledge is in force, and came in time.
 func (m *Machine) StaysInheritable() bool { return m.retirement.putOff && m.state.isInheritable() }
 
@@ -83,11 +96,19 @@ func (m *Machine) AdvanceRetirement() {
 	partner := m.config.Peers.Of(pair.Without(m.config.Site).First())
 	partnerPledged := partner.View == view && partner.Pledged
 
+	if r.putOff {
+		m.withdrawUnsyncedPledge()
+	}
 	if r.pledged != view && !m.StaysInheritable() && (r.asked || partnerPledged || m.retirementDue(pair)) {
 		m.state.Pledge, r.pledged = pair, view
-		m.save(func() { r.pledgeSynced = view })
+		m.save(func() {
+			if m.synced.Pledge == pair {
+				r.pledgeSynced = view
+			}
+		})
 	}
-	if m.state.Pledge == pair && m.state.Voters.Sites != pair && partnerPledged {
+	// The voters wait for the pledge's sync. Otherwise a disk could name them though the pledge had been withdrawn.
+	if m.synced.Pledge == pair && m.state.Voters.Sites != pair && partnerPledged {
 		m.state.Voters = Voters{pair, view}
 		m.save(nil)
 	}

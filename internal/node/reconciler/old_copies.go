@@ -15,13 +15,18 @@ import (
 // on other disks of two sites. That a replica is well is no proof: it may be far behind. Until then the copy can take its shard back.
 
 // superseding is the sites whose hosts have proved that they hold all that the copy here has acknowledged, with its texts and history.
-func (r *Reconciler[R]) superseding(shard mesh.Shard, layout *directory.Layout, now mesh.Instant) mesh.SiteSet {
-	return layout.FullCopies(shard, now, func(theirs *replica.Status) bool { return theirs.State.Supersedes(&r.slots[shard].stored) })
+// Those on another trunk are apart: they may have given up some of its edits, or be from a history that was given up itself.
+func (r *Reconciler[R]) superseding(shard mesh.Shard, layout *directory.Layout, now mesh.Instant) (onItsTrunk, onAnother mesh.SiteSet) {
+	stored := &r.slots[shard].stored
+	all := layout.FullCopies(shard, now, func(theirs *replica.Status) bool { return theirs.State.Supersedes(stored) })
+	onItsTrunk = all & layout.FullCopies(shard, now, func(theirs *replica.Status) bool { return theirs.State.SharesTrunk(stored) })
+	return onItsTrunk, all &^ onItsTrunk
 }
 
 // isSuperseded reports whether the copy here may be erased. While a replica runs on it, nobody knows how far it will come.
 func (r *Reconciler[R]) isSuperseded(shard mesh.Shard, layout *directory.Layout, now mesh.Instant) bool {
-	return r.slots[shard].run == nil && r.superseding(shard, layout, now).Len() >= 2
+	onItsTrunk, onAnother := r.superseding(shard, layout, now)
+	return r.slots[shard].run == nil && (onItsTrunk.Len() >= 2 || onAnother.Len() >= 2)
 }
 
 // replaced reports whether a copy that nobody wants is to be erased. For a while it also waits for this site's own new copy.
@@ -44,8 +49,8 @@ func (r *Reconciler[R]) markOutdated(newlyUsed placement.Set, layout *directory.
 // unless it has only what a backup has.
 func (r *Reconciler[R]) discard(shard mesh.Shard, layout *directory.Layout, now mesh.Instant) {
 	slot := &r.slots[shard]
-	onAnother := layout.FullCopies(shard, now, func(theirs *replica.Status) bool { return !theirs.State.SharesTrunk(&slot.stored) })
-	slot.givenUp = slot.givenUp || onAnother != 0 && !slot.stored.DiskInstalled.IsZero() && !slot.stored.Restored
+	onItsTrunk, onAnother := r.superseding(shard, layout, now)
+	slot.givenUp = slot.givenUp || onAnother != 0 && onItsTrunk.Len() < 2 && !slot.stored.DiskInstalled.IsZero() && !slot.stored.Restored
 	r.erase(shard)
 }
 
