@@ -35,5 +35,5 @@ By reading, a retired site and a blank copy of it could also have outvoted the o
 
 ## Left
 
-- Views that a build before 0.4 made have neither leaps nor branches. To fence those, every view would need a mark that is set once a format is on. The limit stays.
+- Views that a build before 0.4 made have neither leaps nor branches. [Such a disk is now kept out of later views](../bugs/0.5/no-leaps.md). If a fast clock has given it the highest ballot, the others can still enter its view. To stop that, every view would need a mark that is set once a format is on.
 - A view that is formed beside a build of 0.4 begins no branch.

@@ -20,6 +20,17 @@ func (v *View) leapsOver(view Ballot) bool {
 	return slices.ContainsFunc(v.Leaps, func(l Leap) bool { return l.From.Less(view) && view.Less(l.To) })
 }
 
+// mayLackLeapOver reports whether this disk's view may have been forgotten before views had leaps. It is then a view of two voters,
+// made by release 0.3, which recorded no sightings, and the later view knows this site by another disk. Nothing can show that the later view descends from it.
+func (m *Machine) mayLackLeapOver(next *View) bool {
+	s, site, own := &m.state, m.config.Site, &m.current
+	wasVoter := s.Installed.IsZero() && s.DiskInstalled == own.Ballot && s.Pledge == own.Members && s.Pledge.Has(site)
+	if !wasVoter || s.Location == (Location{}) || !s.Sightings[s.Pledge.Without(site).First()].View.IsZero() {
+		return false
+	}
+	return next.Disks[site] != s.Disk && next.Disks[site] != 0 && next.Base != own.Ballot
+}
+
 // leapTo is the leap that an incarnation makes by promising p, if it is one of two voters and has forgotten no promise.
 func (m *Machine) leapTo(p *Proposal) []Leap {
 	s, site := &m.state, m.config.Site

@@ -168,7 +168,7 @@ func (m *Machine) Abandons(next *View) bool {
 }
 
 func (m *Machine) dropsCommitted(next *View) bool {
-	return next.leapsOver(m.current.Ballot) || !m.current.sharedWith(next).Includes(m.mayBeCommitted(next))
+	return next.leapsOver(m.current.Ballot) || m.mayLackLeapOver(next) || !m.current.sharedWith(next).Includes(m.mayBeCommitted(next))
 }
 
 // OnlyErasedAhead reports whether all that keeps this replica out of the later view is an erasure which that may have undone.
