@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -14,6 +15,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/kv/kvtest"
+	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/backup/objects"
 	"quillmesh.dev/quillmesh/internal/node/store"
 	"quillmesh.dev/quillmesh/internal/wire"
@@ -103,6 +105,8 @@ type site struct {
 	cutOffAt  int64        // when it last heard another site, or 0 if it still does
 	pace      *pace
 	choice    choice
+	format    wire.Format
+	standing  Standing
 }
 
 const testCluster = 7
@@ -144,7 +148,8 @@ func (s *site) open() {
 	s.cutter, s.source = nil, Source{
 		Tap: tap, Site: s.name, Node: s.name, Hosted: EveryPart, Full: func() Parts { return s.full },
 		LastRestore: func() (string, bool) { return s.restored, true },
-		Cluster:     func() uint64 { return testCluster }, Format: func() wire.Format { return wire.NewestFormat }, Alone: s.alone,
+		Cluster:     func() uint64 { return testCluster }, Format: func() wire.Format { return cmp.Or(s.format, wire.NewestFormat) }, Alone: s.alone,
+		Standing: func(mesh.Shard) Standing { return s.standing },
 	}
 }
 
@@ -161,7 +166,8 @@ func (s *site) ship(rows int) *segment {
 	if s.cutter == nil {
 		r := newRun(s.source)
 		r.Choice = s.choice
-		must(s, beginAmongOthers(s.Context(), s.config, s.source, &r))
+		must(s, noteOthers(s.Context(), s.config, s.source, &r))
+		must(s, begin(s.Context(), s.store, s.source.Format(), r))
 		s.cutter, err = newCutter(s.source, s.config, r)
 		must(s, err)
 	}
@@ -180,7 +186,7 @@ func (w *world) shipAll() {
 }
 
 func (s *site) tend() {
-	floor, err := tend(s.Context(), s.config, s.cutter.run, s.source.Tap, s.pace)
+	floor, err := tend(s.Context(), s.config, s.source, s.cutter.run, s.pace)
 	must(s, err)
 	s.cutter.forget(floor)
 }
@@ -208,9 +214,14 @@ func contentOf(t testing.TB, disk kv.Reader, p Part) string {
 	return all.String()
 }
 
-type blankDisk struct{ *kvtest.Disk }
+type blankDisk struct {
+	*kvtest.Disk
+	format wire.Format
+}
 
-func (blankDisk) RaiseFormat(wire.Format) error { return nil }
+func newBlankDisk() *blankDisk { return &blankDisk{Disk: kvtest.NewDisk()} }
+
+func (d *blankDisk) RaiseFormat(to wire.Format) error { d.format = to; return nil }
 
 func (w *world) restore(site string, at time.Time, lineages ...string) (*Plan, kv.Disk, error) {
 	c, err := Load(w.Context(), w.store, 0)
@@ -224,7 +235,7 @@ func (w *world) restore(site string, at time.Time, lineages ...string) (*Plan, k
 	if err != nil {
 		return nil, nil, err
 	}
-	disk := blankDisk{kvtest.NewDisk()}
+	disk := newBlankDisk()
 	return plan, disk, w.reader.Restore(w.Context(), plan, disk)
 }
 
