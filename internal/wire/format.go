@@ -55,6 +55,8 @@ const (
 	TentativeSettings
 	// BackupsWrittenOnce ends the overwriting of the records in a store of backups, which an earlier build reads under fixed names.
 	BackupsWrittenOnce
+	// Branches are the timelines that begin when one of two voters is replaced, which an earlier build would take for histories that were wound back.
+	Branches
 )
 
 // features is the one table of what each format turns on. A released format gets no more rows.
@@ -80,6 +82,7 @@ var features = map[Feature]struct {
 
 	TentativeSettings:  {"a change of a setting that gives way unless it is answered", 14},
 	BackupsWrittenOnce: {"a store of backups in which nothing is overwritten", 14},
+	Branches:           {"new names for versions after a voter is replaced", 14},
 }
 
 // Format is the one that turns the feature on.
