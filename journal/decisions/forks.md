@@ -18,7 +18,7 @@ Each node notes in the table the first open view that it sees on a shard's timel
 | Have each site write only its own record | A site of one node would still be stopped by its own old disk. |
 | **The latest timeline. It takes away only the right to vouch alone, and every new ballot passes it.** | Chosen. A wrong record ends with the next view change that two sites vouch for. |
 
-The forks have a digest of their own. Attesters compare the table's digest, which must match that of 0.4 during an upgrade. So no format is needed.
+The forks have a digest of their own. Attesters compare the table's digest, which must match that of 0.4 during an upgrade. So the record needs no format.
 
 A node that has no record cannot tell a voter that was left out from one whose partner has died. The second is the ordinary case, and must go on. That is in the limits.
 
@@ -26,8 +26,8 @@ A node that has no record cannot tell a voter that was left out from one whose p
 
 It is enough that one of two rival histories begins a timeline. So a reboot in place begins none, since it proves that the last process has ended. Nor does a takeover, whose attesters allow no rival. Any other replacement of a voter does.
 
-Our wrong guess was that a plain timeline would do. Several rules take a timeline for a sign that all three sites agreed, or that something was given up. In the scenario `forgotten-view-above-the-ballots`, the one true disk then stopped as abandoned.
-By reading, a retired site and a blank copy of it could also have outvoted the only good disk. So such a fork is marked as a branch, and those rules compare trunks, as if it had not happened. A build of 0.4 drops the mark, and takes a branch for a trunk.
+Our wrong guess was that a plain timeline would do. Several rules take a timeline for a sign that all three sites agreed, or that something was given up. In the scenario `forgotten-branch-above-the-ballots`, the one true disk then stopped as abandoned.
+In `branch-is-not-outvoted`, a retired site and a blank copy of it outvoted the only good disk. So such a fork is marked as a branch, and those rules compare trunks, as if it had not happened. A build of 0.4 would take a branch for a trunk. We first turned the rule off only beside such a build, and an independent check stopped all shards by going back to 0.4 afterwards. So branches wait for format 14.
 
 ## What the random runs found
 
@@ -36,4 +36,4 @@ By reading, a retired site and a blank copy of it could also have outvoted the o
 ## Left
 
 - Views that a build before 0.4 made have neither leaps nor branches. [Such a disk is now kept out of later views](../bugs/0.5/no-leaps.md). If a fast clock has given it the highest ballot, the others can still enter its view. To stop that, every view would need a mark that is set once a format is on.
-- A view that is formed beside a build of 0.4 begins no branch.
+- A view that is formed before format 14 is on begins no branch.

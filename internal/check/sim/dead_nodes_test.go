@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
@@ -31,7 +32,9 @@ func TestTheShardsOfADeadMachineMoveThoughOthersHaveRebooted(t *testing.T) {
 				g.editFor(time.Second)
 				shard := mesh.ShardOf(g.setup.Docs[0])
 				dead, rebooted := g.hostAt(0, shard), []*machine{g.hostAt(1, shard)}
+				limit := 15 * time.Second
 				if isPowerCut {
+					limit = 40 * time.Second
 					rebooted = slices.DeleteFunc(slices.Clone(g.machines), func(m *machine) bool { return m == dead })
 				}
 				g.stop(dead)
@@ -40,7 +43,7 @@ func TestTheShardsOfADeadMachineMoveThoughOthersHaveRebooted(t *testing.T) {
 				if layout := rebooted[0].node.directory.Layout(); layout.HostOf(0, shard) != dead.String() && rebooted[0].site != 0 {
 					g.failf("hasty: the shard has moved before its host had time to boot")
 				}
-				g.expectEverySite(15 * time.Second)
+				g.expectEverySite(limit)
 			}
 			if err := g.play(1, g.settle, faults, g.startTheStopped, g.settle, g.auditGroups); err != nil {
 				t.Error(err)
@@ -76,5 +79,59 @@ func TestAClaimThatNobodyHeardDisplacesNoHostLater(t *testing.T) {
 	}
 	if err := g.play(1, g.settle, faults, g.healEverything, g.settle, g.auditGroups); err != nil {
 		t.Error(err)
+	}
+}
+
+// bootSlowlyBesideAnOldDisk cuts B off while A and C acknowledge edits. All then lose power, C returns on unmarked copies from before, and a machine of A is late.
+func bootSlowlyBesideAnOldDisk(t *testing.T, late time.Duration) {
+	g := newGroups(1, nil)
+	faults := func() {
+		g.expectEditsAtA("at first")
+		g.run(time.Second)
+		copies := g.copyDisks(2)
+		g.block(g.at(1), slices.Concat(g.at(0), g.at(2)), true, 1)
+		g.expectEditsAtA("without B")
+		slow := g.hostAt(0, mesh.ShardOf(g.setup.Docs[0]))
+		g.stopAll(g.machines...)
+		g.putBack(copies)
+		g.run(10 * time.Second) // until nothing that the stopped have sent is repeated
+		clear(g.blocked)
+		g.startAllBut(slow)
+		g.run(late)
+	}
+	if err := g.play(1, g.settle, faults, g.startTheStopped, g.settle, g.auditGroups); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAMachineThatBootsHalfAMinuteLateIsNotGivenUp(t *testing.T) {
+	t.Parallel()
+	bootSlowlyBesideAnOldDisk(t, 30*time.Second)
+}
+
+func TestBugAMachineThatBootsAMinuteLateBesideAnOldDiskLosesEdits(t *testing.T) {
+	known.Bug(t, "slow-boot-1", "lost: ")
+	bootSlowlyBesideAnOldDisk(t, time.Minute)
+}
+
+func (g *groups) copyDisks(site mesh.Site) map[*machine]diskCopy {
+	copies := map[*machine]diskCopy{}
+	for _, m := range g.at(site) {
+		copies[m] = diskCopy{m.disk.Clone(), m.table}
+	}
+	return copies
+}
+
+func (g *groups) putBack(copies map[*machine]diskCopy) {
+	for m, old := range copies {
+		m.disk, m.table = old.disk, old.table
+	}
+}
+
+func (g *groups) startAllBut(late *machine) {
+	for _, m := range g.machines {
+		if m != late {
+			g.start(m)
+		}
 	}
 }

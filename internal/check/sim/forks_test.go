@@ -76,13 +76,25 @@ func TestNoShardIsTakenOverOnTheWordOfASiteThatAnOverrideLeftOut(t *testing.T) {
 	}
 }
 
-// B and C are down when A's links mend, and the operator starts B on empty disks. C's have edits that A lacks.
+// B and C are down when A's links mend, and the operator starts B on other disks. C's have edits that A lacks.
 func TestAnOverrideIsNotCalledFreeOnTheWordOfASiteThatAnEarlierOneLeftOut(t *testing.T) {
 	t.Parallel()
+	t.Run("empty disks", func(t *testing.T) { askBesideASiteThatWasLeftOut(t, false) })
+	t.Run("old copies", func(t *testing.T) { askBesideASiteThatWasLeftOut(t, true) })
+}
+
+func askBesideASiteThatWasLeftOut(t *testing.T, onOldCopies bool) {
 	g := newGroups(1, nil)
+	var copies map[*machine]diskCopy
+	copyDisks := func() {
+		if onOldCopies {
+			copies = g.copyDisks(1)
+		}
+	}
 	faults := func() {
 		g.stopAll(g.at(2)...)
 		g.loseDisks(g.at(1)...)
+		g.putBack(copies)
 		g.run(10 * time.Second) // until nothing that the stopped have sent is repeated
 		clear(g.blocked)
 		for _, m := range g.at(1) {
@@ -98,7 +110,7 @@ func TestAnOverrideIsNotCalledFreeOnTheWordOfASiteThatAnEarlierOneLeftOut(t *tes
 			}
 		}
 	}
-	if err := g.play(1, g.settle, g.leaveOutARunningSite, faults); err != nil {
+	if err := g.play(1, g.settle, copyDisks, g.leaveOutARunningSite, faults); err != nil {
 		t.Error(err)
 	}
 }
@@ -112,6 +124,22 @@ func TestDisksThatAnOverrideLeftOutAreSetAsideThoughAllSitesBootTogether(t *test
 		clear(g.blocked)
 	}
 	if err := g.play(1, g.settle, g.leaveOutARunningSite, faults, g.settle, g.auditGroups); err != nil {
+		t.Error(err)
+	}
+}
+
+// The disks that were left out are no reason to give up a machine of C that boots late.
+func TestNoMachineIsGivenUpBesideDisksThatAnOverrideLeftOut(t *testing.T) {
+	t.Parallel()
+	g := newGroups(1, nil)
+	faults := func() {
+		late := g.hostAt(2, mesh.ShardOf(g.setup.Docs[0]))
+		g.stopAll(g.machines...)
+		clear(g.blocked)
+		g.startAllBut(late)
+		g.run(50 * time.Second)
+	}
+	if err := g.play(1, g.settle, g.leaveOutARunningSite, faults, g.startTheStopped, g.settle, g.auditGroups); err != nil {
 		t.Error(err)
 	}
 }

@@ -85,6 +85,9 @@ func (p *process) readStamp() {
 	if p.w.setup.Caps {
 		p.shared.Format.TurnOn(wire.Caps.Format())
 	}
+	if p.w.setup.Branches {
+		p.shared.Format.TurnOn(wire.Branches.Format())
+	}
 	if stamp, _ := p.disk.Get(stampKey); stamp != nil {
 		p.shared.Format.TurnOn(wire.Format(stamp[0]))
 	}

@@ -169,7 +169,7 @@ func scenarioSetup(c command) Setup {
 		Docs: []string{scenarioDoc}, Limit: mesh.Shards * c.number("pool", 1000), Period: c.duration("day", 24*time.Hour), Tuning: t,
 		Seals: slices.Contains(c.words, "sealed"), LosesNotices: slices.Contains(c.words, "no-notices"),
 		Dry: slices.Contains(c.words, "dry"), Patient: sites("patient"), Unsaved: sites("unsaved"), Keeping: sites("keeping"),
-		Follows: slices.Contains(c.words, "followed"),
+		Follows: slices.Contains(c.words, "followed"), Branches: slices.Contains(c.words, "branches"),
 	}
 }
 

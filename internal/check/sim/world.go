@@ -76,6 +76,7 @@ type Setup struct {
 	Reviews      bool     // clients also propose, decide and comment
 	History      bool     // clients also read the history
 	Expires      bool     // IDs expire within the run
+	Branches     bool     // the format that has them is on
 	Upgrades     bool     // a newer format is turned on during the faults
 	Overlaps     bool     // cycles take time, and several run at once
 	Limit        int64

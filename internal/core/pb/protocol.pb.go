@@ -1811,7 +1811,6 @@ type Promises_Promise struct {
 	TellsResumed  bool                   `protobuf:"varint,11,opt,name=tells_resumed,json=tellsResumed,proto3" json:"tells_resumed,omitempty"`
 	Resumed       bool                   `protobuf:"varint,12,opt,name=resumed,proto3" json:"resumed,omitempty"`
 	Leaps         []*View_Leap           `protobuf:"bytes,13,rep,name=leaps,proto3" json:"leaps,omitempty"`
-	TellsReplaces bool                   `protobuf:"varint,14,opt,name=tells_replaces,json=tellsReplaces,proto3" json:"tells_replaces,omitempty"`
 	Replaces      bool                   `protobuf:"varint,15,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1922,13 +1921,6 @@ func (x *Promises_Promise) GetLeaps() []*View_Leap {
 		return x.Leaps
 	}
 	return nil
-}
-
-func (x *Promises_Promise) GetTellsReplaces() bool {
-	if x != nil {
-		return x.TellsReplaces
-	}
-	return false
 }
 
 func (x *Promises_Promise) GetReplaces() bool {
@@ -2054,10 +2046,10 @@ const file_internal_core_pb_protocol_proto_rawDesc = "" +
 	"\x05voted\x18\x02 \x03(\x04R\x05voted\x12\x1c\n" +
 	"\tcontinues\x18\x03 \x01(\rR\tcontinues\x12+\n" +
 	"\askipped\x18\x04 \x03(\v2\x11.quillmesh.BallotR\askipped\x12\x18\n" +
-	"\acounted\x18\x05 \x01(\x04R\acounted\"\x94\x04\n" +
+	"\acounted\x18\x05 \x01(\x04R\acounted\"\xf3\x03\n" +
 	"\bPromises\x12/\n" +
 	"\bproposal\x18\x01 \x01(\v2\x13.quillmesh.ProposalR\bproposal\x127\n" +
-	"\bpromises\x18\x02 \x03(\v2\x1b.quillmesh.Promises.PromiseR\bpromises\x1a\x9d\x03\n" +
+	"\bpromises\x18\x02 \x03(\v2\x1b.quillmesh.Promises.PromiseR\bpromises\x1a\xfc\x02\n" +
 	"\aPromise\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12%\n" +
 	"\x04view\x18\x02 \x01(\v2\x11.quillmesh.BallotR\x04view\x12\x12\n" +
@@ -2071,9 +2063,8 @@ const file_internal_core_pb_protocol_proto_rawDesc = "" +
 	" \x03(\x04R\x06backed\x12#\n" +
 	"\rtells_resumed\x18\v \x01(\bR\ftellsResumed\x12\x18\n" +
 	"\aresumed\x18\f \x01(\bR\aresumed\x12*\n" +
-	"\x05leaps\x18\r \x03(\v2\x14.quillmesh.View.LeapR\x05leaps\x12%\n" +
-	"\x0etells_replaces\x18\x0e \x01(\bR\rtellsReplaces\x12\x1a\n" +
-	"\breplaces\x18\x0f \x01(\bR\breplacesJ\x04\b\x04\x10\x05J\x04\b\x06\x10\a\"4\n" +
+	"\x05leaps\x18\r \x03(\v2\x14.quillmesh.View.LeapR\x05leaps\x12\x1a\n" +
+	"\breplaces\x18\x0f \x01(\bR\breplacesJ\x04\b\x04\x10\x05J\x04\b\x06\x10\aJ\x04\b\x0e\x10\x0f\"4\n" +
 	"\aRefusal\x12)\n" +
 	"\x06ballot\x18\x01 \x01(\v2\x11.quillmesh.BallotR\x06ballot\"\xec\x01\n" +
 	"\aHandoff\x12&\n" +

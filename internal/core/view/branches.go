@@ -18,9 +18,6 @@ import (
 func (p *Promises) replacesAVoter() bool {
 	var replacing, pledgedTo mesh.SiteSet
 	for s := range p.From.All() {
-		if !p.Of[s].TellsReplaces {
-			return false // All participants must come to the same view.
-		}
 		if p.Of[s].Replaces {
 			replacing = replacing.With(s)
 		}
@@ -56,7 +53,7 @@ func (v *View) sharesTrunk(other *View) bool {
 }
 
 // SharesTrunk reports whether two replicas' timelines differ by no more than branches.
-// An earlier build knows of no branches, so two states of one timeline may name different trunks.
+// Their views may have forgotten different forks, so two states of one timeline may name different trunks.
 func (s *State) SharesTrunk(other *State) bool {
 	return s.Timeline == other.Timeline || s.Trunk() == other.Trunk()
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 // change is this incarnation's part in the last view change that it promised to. Every participant sends its promise
@@ -50,7 +51,7 @@ func (m *Machine) Promise(p *Proposal, working bool) {
 	}
 	witnesses := m.Witnesses() & p.comingFrom(m.current.Ballot)
 	leaps := withLeaps(m.change.leaps, m.leapTo(p)...)
-	replaces := m.replacesItsSitesLast()
+	replaces := m.config.Format.On().Has(wire.Branches) && m.replacesItsSitesLast()
 	m.state.promise(p)
 
 	var continues mesh.SiteSet
@@ -62,7 +63,7 @@ func (m *Machine) Promise(p *Proposal, working bool) {
 	own.Backs, own.AllBacked, own.Backed = true, m.current.AllBack, logs.Backed()
 	own.Votes.Continues = continues
 	own.TellsResumed, own.Resumed, own.Leaps = true, m.state.Resumed != 0, leaps
-	own.TellsReplaces, own.Replaces = true, replaces
+	own.Replaces = replaces
 
 	promises, last := &Promises{Proposal: p}, m.change
 	m.change = change{

@@ -268,7 +268,7 @@ func (p *Promises) Write(w *wire.Writer) {
 			Votes: promise.Votes.proto(), Known: pb.Numbers(promise.Known),
 			Backs: promise.Backs, AllBacked: promise.AllBacked, Backed: pb.Numbers(promise.Backed),
 			TellsResumed: promise.TellsResumed, Resumed: promise.Resumed, Leaps: leapsProto(promise.Leaps),
-			TellsReplaces: promise.TellsReplaces, Replaces: promise.Replaces,
+			Replaces: promise.Replaces,
 		})
 	}
 	pb.Write(w, m)
@@ -285,7 +285,7 @@ func ReadPromises(r *wire.Reader) Promises {
 			Votes: d.votes(promise.GetVotes()), Known: pb.Vector(promise.GetKnown()),
 			Backs: promise.GetBacks(), AllBacked: promise.GetAllBacked(), Backed: pb.Vector(promise.GetBacked()),
 			TellsResumed: promise.GetTellsResumed(), Resumed: promise.GetResumed(), Leaps: leapsOf(promise.GetLeaps()),
-			TellsReplaces: promise.GetTellsReplaces(), Replaces: promise.GetReplaces(),
+			Replaces: promise.GetReplaces(),
 		})
 	}
 	if d.Err() != nil || p.From&^p.Proposal.Members != 0 {

@@ -8,6 +8,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/health"
 	"quillmesh.dev/quillmesh/internal/core/peers"
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 // Logs is what a Machine reads of its replica's shardlog.Logs.
@@ -31,6 +32,7 @@ type Config struct {
 	Logs    Logs
 	Health  *health.Detector
 	Peers   *peers.Table
+	Format  *wire.Switch
 
 	Location   Location
 	UpgradedAt Location // where release 0.3 last ran on this disk, if that is known. It recorded no Sightings.

@@ -12,6 +12,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/precedence"
 	"quillmesh.dev/quillmesh/internal/core/shardlog"
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 const (
@@ -90,7 +91,7 @@ func (k *cluster) start(site mesh.Site, disk HardState, view View, learner bool)
 		}
 	}
 	s.Machine = NewMachine(Config{
-		Site: site, Learner: learner, Logs: s, Health: s.health, Peers: &s.peers, Location: k.locations[site],
+		Site: site, Learner: learner, Logs: s, Health: s.health, Peers: &s.peers, Format: new(wire.Switch), Location: k.locations[site],
 		Now: func() mesh.Instant { return k.now }, Random: func() uint64 { return k.random.Uint64() | 1 }, WaitsFor: func(mesh.Site) bool { return false },
 		WatchersWaitFor: func(mesh.Site) bool { return false },
 		SendPromises: func(to mesh.SiteSet, promises *Promises) {

@@ -42,8 +42,7 @@ type Promise struct {
 	Resumed      bool // on a seal, since it last installed a view
 	TellsResumed bool // its build reads and sets Resumed, which those before 0.4 do not
 
-	Replaces      bool // another process or disk of its site, with no attesters
-	TellsReplaces bool // its build reads and sets Replaces, which those before 0.5 do not
+	Replaces bool // another process or disk of its site, with no attesters. It is set only once every build knows of branches.
 
 	Leaps []Leap // since it last installed a view, as far as this process knows
 }

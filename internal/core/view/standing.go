@@ -95,7 +95,7 @@ type OverrideCost struct {
 //
 // An edit is acknowledged on two sites' votes. So any two sites that have forgotten nothing have them all,
 // and so has one of two voters, for as long as it has promised no other view, and no override has left it out.
-// An override takes both other sites, so the disk of either would show that, as does the asking node's record of forks.
+// An override takes both other sites, so either would show that if it has kept running, as does the asking node's record of forks.
 func CostOfOverride(survivors [mesh.Sites]*Survivor, latest Latest) OverrideCost {
 	var r request
 	for site, s := range survivors {
@@ -104,7 +104,7 @@ func CostOfOverride(survivors [mesh.Sites]*Survivor, latest Latest) OverrideCost
 		}
 	}
 	p := r.merged()
-	var current, unproven, soleVoter, remembering mesh.SiteSet
+	var current, unproven, soleVoter, keptRunning mesh.SiteSet
 	for site := range r.members.All() {
 		s, standing := survivors[site], p.standing(site, &r)
 		switch {
@@ -114,8 +114,8 @@ func CostOfOverride(survivors [mesh.Sites]*Survivor, latest Latest) OverrideCost
 		default:
 			current = current.With(site)
 		}
-		if standing >= Unproven && s.State.Whole && !s.State.Old {
-			remembering = remembering.With(site)
+		if standing == Current {
+			keptRunning = keptRunning.With(site)
 		}
 		if s.Progress.Retired && s.State.active() && s.State.View == r.newest().View {
 			soleVoter = soleVoter.With(site)
@@ -131,7 +131,7 @@ func CostOfOverride(survivors [mesh.Sites]*Survivor, latest Latest) OverrideCost
 		return OverrideCost{Lacking: mesh.Everyone}
 	case isSuperseded:
 		return OverrideCost{Lacking: mesh.Everyone &^ usable}
-	case current&soleVoter != 0 && remembering.Len() >= 2:
+	case current&soleVoter != 0 && keptRunning.Len() >= 2:
 		return OverrideCost{Covering: current & soleVoter}
 	case current.Len() >= 2 && hasNewest:
 		return OverrideCost{Covering: current}

@@ -36,7 +36,7 @@ type Fork struct {
 	Base Ballot      // the last view of that timeline which this history descends from
 	Kept mesh.Vector // how much of that view's logs it carried on
 
-	IsBranch bool // the next timeline is: see branches.go. An earlier build drops this.
+	IsBranch bool // the next timeline is: see branches.go.
 }
 
 // maxForks bounds a view's size, even if two sites restart together for ever.

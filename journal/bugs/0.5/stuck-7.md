@@ -6,7 +6,7 @@ Status: fixed. Found by an independent check.
 
 **Cause.** A timeline began only if two participants started afresh. Each of these views had one.
 
-**Fix.** A view that replaces one of two voters without attesters begins [a branch](../../decisions/forks.md). The lost versions get 410. Their edits stay lost, since that is two bad disks. The rule is off beside a build of 0.4.
+**Fix.** A view that replaces one of two voters without attesters begins [a branch](../../decisions/forks.md). The lost versions get 410. Their edits stay lost, since that is two bad disks. The rule waits for format 14.
 
 **Test.** The scenarios `timeline-of-a-replaced-voter` and `branch-is-not-outvoted`.
 

@@ -18,7 +18,7 @@ const (
 	PairIgnoresRecord     Weakening = "form a view on the word of one site from an earlier timeline"
 	TakeoverIgnoresRecord Weakening = "take a shard over on that word"
 	BallotIgnoresRecord   Weakening = "let a view's ballot stay below the record"
-	SoleVoterIsEnough     Weakening = "call an override free on one voter's word, beside a blank disk"
+	SoleVoterIsEnough     Weakening = "call an override free on one voter's word, beside a site that has restarted"
 	NoTimelineForOneVoter Weakening = "begin no timeline when one of two voters is replaced"
 )
 
@@ -238,8 +238,7 @@ func (w Weakening) mayFormView(s *state, group set) bool {
 // isCalledFree is what an operator is told before an override.
 func (w Weakening) isCalledFree(s *state, pair set) bool {
 	newest := s.newest(pair)
-	hasWitness := s.count(pair, isWhole) == 2 || w == SoleVoterIsEnough
-	return newest.running && newest.voters != everyone && hasWitness || s.count(pair, isRunning) == 2
+	return newest.running && newest.voters != everyone && w == SoleVoterIsEnough || s.count(pair, isRunning) == 2
 }
 
 func (w Weakening) formView(s state, group set, isOverride bool) step {
