@@ -10,4 +10,6 @@ Status: fixed. Found by an independent check.
 
 **Test.** `TestDisksThatAnOverrideLeftOutAreSetAsideThoughAllSitesBootTogether`, and the random runs beside it.
 
+**Left.** A disk with the higher ballot, or whose timeline began after the backup, has no such proof. `old-disk-waits` stays for those.
+
 **Cost.** If two sites are started on a drill's disks by mistake, the third's true disk is now set aside sooner. Its folder is kept.
