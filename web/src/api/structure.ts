@@ -43,6 +43,7 @@ export interface ItemToCheck extends rest.ItemToCheck {
     | "in_text"
     | "torn"
     | "in_cell"
+    | "in_row"
     | "new_clause"
     | "unseen"
     | "words_only"

@@ -40,6 +40,7 @@ const reasons: Record<ItemToCheck["reason"], string> = {
   out_of_date: "The headings have changed. Update it in Word.",
   rivals: "It was changed in two ways at once. This is what is kept. Change it if need be, and confirm it.",
   torn: "These lines cut a table in two. Put the cursor before or behind them, and place them on that side.",
+  in_row: "An edit may have left this row's words under the wrong headings. Put them in the right cells, and confirm.",
   in_cell: "An edit put these lines in a table. If they belong outside, put the cursor there, and place them.",
   new_clause: "These lines came as plain text. Give each the style of a heading or of body text, as it should be, and confirm them.",
   unseen: "Words here were moved, cut or rewritten while somebody else formatted them. Format them again if need be.",

@@ -44,7 +44,7 @@ func (p *planner) patchExactly(patches []Patch) error {
 			shift += pastes[i].Len() - patch.Delete
 		}
 	}
-	rewrite.Apply(p.Plan, plain)
+	rewrite.ApplyAsSeen(p.Plan, plain)
 	var sliced []Patch
 	for i, x := range pastes {
 		if x != nil {

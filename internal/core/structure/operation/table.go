@@ -2,20 +2,15 @@ package operation
 
 import (
 	"slices"
-	"strconv"
-
-	"github.com/cespare/xxhash/v2"
 
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure/grid"
-	"quillmesh.dev/quillmesh/internal/core/structure/property"
+	"quillmesh.dev/quillmesh/internal/core/structure/rewrite"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
-func (p *planner) newContainerID() uint64 {
-	return xxhash.Sum64String(string(p.NewID()))>>8 | grid.FirstNewID
-}
+func (p *planner) newContainerID() uint64 { return rewrite.NewContainerID(p.Plan) }
 
 func (p *planner) move(line sheet.Paragraph, path []grid.Container) {
 	p.SetProperty(line.From, vocab.PathKey, vocab.EncodePath(path))
@@ -131,35 +126,18 @@ func (p *planner) insertRow(at grid.Place, after bool) error {
 		cell := model.Container
 		cell.ID = p.newContainerID()
 		if after && at.CoveredBelow(model) != nil || !after && model.Covered {
-			cell = p.inSpan(cell, "true")
+			cell = rewrite.InSpan(p.Plan, p.base, cell, "true")
 		}
 		cells = append(cells, newCell{at.Row, after, model, slices.Concat(at.Outer, []grid.Container{row, cell})})
 	}
 	return p.insertCells(cells)
 }
 
-// inSpan has a new cell begin a span of rows, or else go on with one if isMerged is "true".
-func (p *planner) inSpan(cell grid.Container, isMerged string) grid.Container {
-	builder := vocab.NewBuilder(p.Plan, vocab.File(p.NewID()))
-	cell.Def = builder.Define(p.base.Definition(cell.Def).With(property.Props{grid.CellMerged: isMerged, grid.CellID: strconv.FormatUint(cell.ID, 10)}))
-	builder.Mark(0, 0, []grid.Container{cell}) // That records the definition's use.
-	return cell
-}
-
 // passSpansDown has the spans that begin in a row begin in the next. They would otherwise join the cells above once the row had gone.
 func (p *planner) passSpansDown(at grid.Place) {
 	for _, top := range at.Row.Parts() {
-		below := at.CoveredBelow(top)
-		if below == nil || top.Covered {
-			continue
-		}
-		cell := below.Container
-		cell.ID = p.newContainerID()
-		cell = p.inSpan(cell, "")
-		for _, line := range p.base.Paragraphs()[below.First : below.Last+1] {
-			path := vocab.PathOf(line.Props())
-			path[slices.Index(path, below.Container)] = cell
-			p.move(line, path)
+		if below := at.CoveredBelow(top); below != nil && !top.Covered {
+			rewrite.BeginSpan(p.Plan, p.base, below)
 		}
 	}
 }

@@ -53,6 +53,9 @@ func (p *planner) placeLines(it read.Item, op Operation) error {
 	if it.Kind == read.Clause {
 		return problem.New(problem.OutOfRange, "%.40q is some new paragraphs: give them the styles that they should have, and confirm them", it.ID)
 	}
+	if it.Reason == read.InRow {
+		return problem.New(problem.OutOfRange, "%.40q is a table's row: put its words in the right cells, and confirm it", it.ID)
+	}
 	neighbour := it.To + 1
 	if op.At <= *it.At {
 		neighbour = *it.At - 1

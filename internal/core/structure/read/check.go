@@ -47,6 +47,7 @@ const (
 	InText     Reason = "in_text"     // hidden words are in the text, where plain reads show them
 	Torn       Reason = "torn"        // paragraphs lie between two parts of one table
 	InCell     Reason = "in_cell"     // an edit has put new lines in a table's first or last cells, and may have meant them to stand outside it
+	InRow      Reason = "in_row"      // an edit may have left a row's words under the wrong headings
 	NewClause  Reason = "new_clause"  // a plain edit has put several lines before a heading, and had to choose which of them are headings
 	Unseen     Reason = "unseen"      // an edit moved some words while another formatted their paragraph
 	WordsOnly  Reason = "words_only"  // a settlement brought back some words, whose structure was no longer known

@@ -33,7 +33,11 @@ func (d *Document) clausesToCheck() (items []Item) {
 		for i+1 < len(all) && all[i+1].Props().Get(vocab.DoubtKey) == doubt {
 			i++
 		}
-		items = append(items, d.itemOn(from, all[i].To, Item{ID: "C" + strconv.Itoa(from), Kind: Clause, Reason: NewClause, Edit: edit}))
+		it := Item{ID: "C" + strconv.Itoa(from), Kind: Clause, Reason: NewClause, Edit: edit}
+		if edit, isOfRow := strings.CutPrefix(doubt, vocab.InRow); isOfRow {
+			it.Kind, it.Reason, it.Edit = Table, InRow, edit
+		}
+		items = append(items, d.itemOn(from, all[i].To, it))
 	}
 	return items
 }

@@ -154,13 +154,7 @@ func (c *change) possibleFirstRows(r region) int {
 	return 0
 }
 
-// markAt is that of the old line with an offset. There is none outside the text.
-func (c *change) markAt(offset int) sheet.Mark {
-	if offset < 0 || offset > c.base.Len() {
-		return ""
-	}
-	return c.base.ParagraphAt(offset).Mark
-}
+func (c *change) markAt(offset int) sheet.Mark { return markAt(c.base, offset) }
 
 // isInOne reports whether two lines share a container of a kind.
 func isInOne(kind grid.ContainerKind, a, b sheet.Mark) bool {

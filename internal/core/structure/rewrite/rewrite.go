@@ -9,6 +9,7 @@
 //  4. An object whose word has gone moves to the end of the changed words, and is unsure. If its paragraph has gone,
 //     it is loose, and so is a note whose words nothing replaced (objects.go). No object is ever destroyed.
 //  5. Whatever the words do not prove is listed (certainty.go, rivals.go). So is a link or a field that is left without words (ranges.go).
+//  6. A table's lines make whole rows where they can. Any other row whose cells are not proven is listed (rows.go, seating.go, spans.go).
 package rewrite
 
 import (
@@ -23,7 +24,12 @@ import (
 
 // Apply makes plain patches in a plan. They are sorted, do not overlap, and lie within its text.
 // New words are in no comment, even where they read as its own did.
-func Apply(p *sheet.Plan, patches []text.Patch) {
+func Apply(p *sheet.Plan, patches []text.Patch) { apply(p, patches, true) }
+
+// ApplyAsSeen leaves out step 6. It is for a person who sees the cells, and whose editor must be able to undo all that the patches do.
+func ApplyAsSeen(p *sheet.Plan, patches []text.Patch) { apply(p, patches, false) }
+
+func apply(p *sheet.Plan, patches []text.Patch, mendsRows bool) {
 	p.Showing(vocab.WithoutComments(p.Base()))
 	defer p.Showing(nil)
 	patches = joinTouching(patches)
@@ -33,10 +39,15 @@ func Apply(p *sheet.Plan, patches []text.Patch) {
 		areSimple = areSimple && isSimple(p.Sheet, patch)
 	}
 	ranges := readRanges(p.Sheet, patches, looks)
-	if areSimple {
+	switch {
+	case areSimple:
 		splice(p, patches, looks)
-	} else {
+	case !mendsRows:
 		follow(p, patches, looks)
+	default:
+		bands := readBands(p.Sheet, patches)
+		follow(p, patches, looks)
+		mendRows(p, bands)
 	}
 	ranges.mend(p, patches)
 }

@@ -37,6 +37,10 @@ const (
 // The paragraph itself is then listed. No ID has this character.
 const NewLines = "¶"
 
+// InRow comes there instead if the edit may have left the paragraph's row under the wrong headings.
+// It begins with NewLines, so that a node of an earlier build lists the paragraph too.
+const InRow = NewLines + NewLines
+
 // EndsSectionKey is "true" in the definition of a paragraph that ended one of a file's sections. So its later parts can be told from the next section.
 const EndsSectionKey = "ends_section"
 
