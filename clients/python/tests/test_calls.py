@@ -62,6 +62,20 @@ def test_a_rewrite_thinks_again_about_a_rivals_words(
     assert agent.read(doc)["text"] == f"😀 It {verb} pay in sixty days. The end."
 
 
+def test_a_rewrite_leaves_a_clause_that_has_taken_its_words_place(agent: Client, admin: Client, doc: str) -> None:
+    fees, refunds = "Fees are due in 30 days.\n", "Refunds are due in 30 days.\n"
+    base = lab.fill(admin, doc, fees + "Law.\n" + refunds)
+
+    def think(words: str) -> Draft:
+        if words == fees:
+            admin.replace(doc, base=base, old=fees + "Law.\n" + refunds, new=refunds + "Law.\n" + fees)
+        return Draft(words.replace("30", "90"), tokens=5)
+
+    ack = agent.rewrite(doc, think, base=base, old=fees)
+    assert ack and ack["state"] == "outdated"
+    assert agent.read(doc)["text"] == refunds + "Law.\n" + fees
+
+
 def test_a_suggestion_is_read_with_its_clause_and_its_rejection_says_why(
     agent: Client, admin: Client, doc: str
 ) -> None:

@@ -143,3 +143,13 @@ def test_a_second_draft_is_of_all_the_words_that_stand_there(script: Script) -> 
     )
     client.rewrite("lease", lambda words: Draft(words.upper()), base="v0", old="one too")
     assert json.loads(script.requests[-1].content)["new"] == "ONE TWO"
+
+
+def test_a_rewrite_that_is_repeated_with_its_id_sends_the_same_draft(script: Script) -> None:
+    client = script.client(problem(503, "cut_off"), problem(429, "no_headroom"), ack("applied"))
+    drafts = iter([Draft("110"), Draft("other words")])
+    with pytest.raises(Refused) as error:
+        client.rewrite("lease", lambda _: next(drafts), base="v", old="100")
+    answer = client.rewrite("lease", lambda _: next(drafts), base="v", old="100", id=error.value.id)
+    assert error.value.uncertain and answer and answer["state"] == "applied"
+    assert len({request.content for request in script.requests}) == 1

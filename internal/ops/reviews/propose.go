@@ -360,6 +360,9 @@ func (o *Ops) compareWords(ctx context.Context, edit docs.Edit, atBase review.Ra
 		}
 	}
 	result.State, result.Ack.Version = Outdated, a.Version
+	if holdsAnotherClause(sheet.At(view.Text, view.Since), sheet.At(view.Text, view.At), atBase, review.Range{From: from, To: to}) {
+		to = from
+	}
 	result.Current = &Wording{from, to, view.Text.Text(view.At, from, min(to, from+maxWording))}
 }
 

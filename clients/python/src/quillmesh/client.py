@@ -28,6 +28,18 @@ class Draft:
     reason: str | None = None
 
 
+@dataclass(frozen=True)
+class _Attempt:
+    """A rewrite's draft, with all that is needed to send it again."""
+
+    draft: Draft
+    base: str
+    old: str
+    from_: int | None
+    to: int | None
+    tries: int
+
+
 class Client(Calls):
     """Talks to one cluster. Threads may share it, but processes may not.
 
@@ -63,6 +75,7 @@ class Client(Calls):
         self._count = 0
         self._count_lock = threading.Lock()
         self._written: set[str] = set()  # documents
+        self._uncertain: dict[tuple[str, str], _Attempt] = {}  # by document and ID
 
     def close(self) -> None:
         self._http.close()
@@ -90,33 +103,52 @@ class Client(Calls):
         from_: int | None = None,
         to: int | None = None,
         tries: int = 3,
+        id: str | None = None,
     ) -> AckAnswer | None:
         """Replaces `old` with what `think` makes of it, unless those words have changed since `base`.
 
         If they have, `think` gets the words that stand there now, up to `tries` times in all. Each draft is charged.
         Returns the last draft's answer, whose `state` may not be "applied"; or None if `think` left the words alone.
+        With the `id` of an uncertain error, it sends that draft again, and does not ask `think` for another.
         """
-        draft = think(old)
-        if draft is None or (draft.new == old and not draft.tokens and not draft.reservation):
+        sent = self._uncertain.get((doc, id)) if id else None
+        is_remembered = sent is not None
+        if sent is None:
+            draft = think(old)
+            if draft is None or (draft.new == old and not draft.tokens and not draft.reservation):
+                return None
+            sent = _Attempt(draft, base, old, from_, to, tries)
+        ack = self._send_draft(doc, sent, id)
+        if sent.draft.new == sent.old:  # It was sent only to be charged.
             return None
-        send = partial(self.replace, doc, base=base, old=old, from_=from_, to=to, mode="if_unchanged", **asdict(draft))
+        now = ack.get("current")
+        if ack["state"] != "outdated" or sent.tries <= 1 or not now or not now["text"]:
+            return ack
+        if id and ack["duplicate"] and not is_remembered:  # The words may now be an earlier process's next draft.
+            return ack
+        words, start, end = now["text"], now["from"], now["to"]
+        if len(words) < end - start:  # An answer quotes only so much.
+            words = self.read(doc, at=ack["version"], from_=start, to=end)["text"]
+        return self.rewrite(doc, think, base=ack["version"], old=words, from_=start, to=end, tries=sent.tries - 1)
+
+    def _send_draft(self, doc: str, sent: _Attempt, id: str | None) -> AckAnswer:
+        """Waits for the decision, and remembers a draft whose outcome is uncertain."""
+        terms = asdict(sent.draft) | {"base": sent.base, "old": sent.old, "from_": sent.from_, "to": sent.to}
+        send = partial(self.replace, doc, mode="if_unchanged", **terms)
         deadline = time.monotonic() + self._timeout
-        ack = send()
-        if draft.new == old:  # It was sent only to be charged.
-            return None
+        may_be_recorded = (doc, id) in self._uncertain
         try:
-            while ack["state"] == "pending" and time.monotonic() < deadline:
+            ack = send(id=id)
+            may_be_recorded = True
+            while ack["state"] == "pending" and sent.draft.new != sent.old and time.monotonic() < deadline:
                 ack = send(id=ack["id"])  # The node waits for the decision before it answers.
         except Error as error:
-            error.uncertain = True  # The draft is recorded, whatever became of this attempt.
+            error.uncertain = error.uncertain or may_be_recorded  # whatever became of this attempt
+            if error.uncertain and error.id:
+                self._uncertain[doc, error.id] = sent
             raise
-        now = ack.get("current")
-        if ack["state"] != "outdated" or tries <= 1 or not now or not now["text"]:
-            return ack
-        words, place = now["text"], (now["from"], now["to"])
-        if len(words) < now["to"] - now["from"]:  # An answer quotes only so much.
-            words = self.read(doc, at=ack["version"], from_=place[0], to=place[1])["text"]
-        return self.rewrite(doc, think, base=ack["version"], old=words, from_=place[0], to=place[1], tries=tries - 1)
+        self._uncertain.pop((doc, ack["id"]), None)
+        return ack
 
     def watch(self, doc: str, *, since: str | None = None) -> Generator[Event, None, None]:
         """Follows a document from a version, or else from a reset. It outlasts any outage, and repeats nothing."""
