@@ -2,6 +2,7 @@ package clause
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -32,7 +33,7 @@ func (s Sections) Around(offset int) Section {
 	var numbers citations
 	for h := range s.scan.headings() {
 		if h.from <= offset {
-			found.From, found.Number = h.from, numbers.of(h)
+			found.From, found.Number = h.from, numbers.of(h).labelled
 			found.Headings = append(found.Headings[:h.level-1], h.listed(found.To))
 			continue
 		}
@@ -53,15 +54,26 @@ func (s Sections) Around(offset int) Section {
 func (s Sections) Numbered(number string, from, to int) (offset int, err error) {
 	const mostNamed = 10
 	var numbers citations
-	var places []string
+	var asLabelled, asCited []Heading
 	wanted := bare(number)
 	for h := range s.scan.headings() {
-		if h.from >= to || len(places) == mostNamed {
+		if h.from >= to || len(asLabelled) == mostNamed {
 			break
 		}
-		if own := numbers.of(h); h.from >= from && own != "" && own == wanted {
-			offset, places = h.from, append(places, fmt.Sprintf("%q at %d", shortTitle(h.title), h.from))
+		switch own := numbers.of(h); {
+		case h.from < from || wanted == "":
+		case own.labelled == wanted:
+			asLabelled = append(asLabelled, h.listed(0))
+		case own.cited == wanted && len(asCited) < mostNamed:
+			asCited = append(asCited, h.listed(0))
 		}
+	}
+	if asLabelled == nil {
+		asLabelled = asCited
+	}
+	var places []string
+	for _, h := range asLabelled {
+		offset, places = h.From, append(places, fmt.Sprintf("%q at %d", h.Title, h.From))
 	}
 	switch len(places) {
 	case 0:
@@ -73,16 +85,25 @@ func (s Sections) Numbered(number string, from, to int) (offset int, err error) 
 }
 
 // citations has the numbers of the sections that are open, outermost first.
-type citations []string
+type citations []citation
+
+// A citation is a number as its label spells it, such as "a", and as people cite it, such as "2.2(a)".
+type citation struct{ labelled, cited string }
 
 // of is given each heading in turn. A number in brackets is cited with that of its section, as in 4.2(a).
-func (c *citations) of(h nested) string {
-	number := bare(h.label)
-	if number == "" {
-		number = typedNumber(h.title)
+func (c *citations) of(h nested) citation {
+	number := citation{bare(h.label), h.place.Cited()}
+	if number.labelled == "" {
+		number.labelled = typedNumber(h.title)
 	}
-	if strings.HasPrefix(number, "(") && h.level > 1 {
-		number = (*c)[h.level-2] + number
+	if number.cited = cmp.Or(number.cited, number.labelled); h.level > 1 {
+		outer := (*c)[h.level-2]
+		if strings.HasPrefix(number.labelled, "(") {
+			number.labelled = outer.labelled + number.labelled
+		}
+		if h.place.IsItem() {
+			number.cited = outer.cited + "(" + strings.Trim(number.cited[strings.LastIndex(number.cited, "(")+1:], ")") + ")"
+		}
 	}
 	*c = append((*c)[:h.level-1], number)
 	return number

@@ -3,6 +3,7 @@ package clause
 import (
 	"bytes"
 	"iter"
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -87,6 +88,13 @@ func (t *scan) headings() iter.Seq[nested] {
 			}
 			if h.numbered {
 				rank += marked
+			}
+			// Word makes a list of its own for items such as (a). They lie within the clause before them, beside any like them.
+			if h.numbered && h.place.IsItem() && len(open) > 0 {
+				rank = open[len(open)-1].rank + 1
+				if like := slices.IndexFunc(open, func(s section) bool { return isItemLike(s.place, h.place) }); like >= 0 {
+					rank = open[like].rank
+				}
 			}
 			// Clauses of one list nest as their numbers do, whatever styles they were given.
 			for _, outer := range open {

@@ -36,6 +36,11 @@ func (h heading) levelsBelow(earlier numbering.Label) (levels int, isInList bool
 	return h.place.Level - earlier.Level, isInList
 }
 
+// isItemLike reports whether a label is an item's, and counts as another item's does.
+func isItemLike(l, item numbering.Label) bool {
+	return l.IsItem() && l.List.Levels[l.Level].Format == item.List.Levels[item.Level].Format
+}
+
 // maxParagraphs bounds the memory that labels take. A question that needs more treats the text as plain.
 const maxParagraphs = 200_000
 

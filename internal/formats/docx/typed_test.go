@@ -17,7 +17,7 @@ func TestMakingTypedReferencesLiveAfterARenumberingNamesTheirClausesAgain(t *tes
 			for _, p := range d.Paragraphs() {
 				clauses[numbering.BareNumber(d.PlaceInList(p.From).InFull())+numbering.CaptionOf(d.Sheet.Text(p.From, p.To))] = true
 			}
-			for _, c := range numbering.Citations(o.Text(0)) {
+			for _, c := range numbering.Citations(o.Text(0), func() string { return "" }) {
 				right += oneIf(c.Caption != "" && clauses[c.Number+numbering.CaptionOf(c.Caption)])
 			}
 			return right

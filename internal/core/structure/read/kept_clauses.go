@@ -3,6 +3,7 @@ package read
 import (
 	"cmp"
 	"maps"
+	"slices"
 	"strings"
 
 	"quillmesh.dev/quillmesh/internal/core/sheet"
@@ -16,7 +17,7 @@ const noID = "-"
 func (c *citing) findClauses() {
 	memo := memoOf(c.Sheet, "clauses")
 	count, isKept := memo.Value()
-	if isKept && c.takeClauses(keptCount(count)) {
+	if isKept && !slices.ContainsFunc(c.citations, numbering.Citation.IsRelative) && c.takeClauses(keptCount(count)) {
 		return
 	}
 	numbers := map[string]bool{}
@@ -28,12 +29,12 @@ func (c *citing) findClauses() {
 		return
 	}
 	namesakes := map[string]int{}
-	c.keepCount(memo, func(i int) (number, id string) {
-		number = c.numberOf(i)
-		if namesakes[number]++; namesakes[number] > mostNamesakes {
-			return "", ""
-		}
-		return number, cmp.Or(string(c.paragraphs[i].ID()), noID)
+	c.keepCount(memo, func(i int) (numbers []string, id string) {
+		numbers = slices.DeleteFunc(c.namesOf(i), func(number string) bool {
+			namesakes[number]++
+			return namesakes[number] > mostNamesakes
+		})
+		return numbers, cmp.Or(string(c.paragraphs[i].ID()), noID)
 	})
 }
 

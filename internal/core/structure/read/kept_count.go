@@ -26,12 +26,12 @@ func memoOf(s *sheet.Sheet, purpose string) text.LineMemo {
 // roomForCounts is the bytes that all of a document's may take.
 func (d *Document) roomForCounts() int { return 4<<10 + d.Sheet.Len()/2 }
 
-// keepCount takes the key and the value of each paragraph with a label. Values that share a key are joined, and an empty key is left out.
-func (d *Document) keepCount(memo text.LineMemo, entryOf func(i int) (key, value string)) {
+// keepCount takes the keys and the value of each paragraph with a label. Values that share a key are joined, and an empty key is left out.
+func (d *Document) keepCount(memo text.LineMemo, entryOf func(i int) (keys []string, value string)) {
 	memo.Keep(string(d.countToKeep(entryOf)), d.roomForCounts())
 }
 
-func (d *Document) countToKeep(entryOf func(i int) (key, value string)) keptCount {
+func (d *Document) countToKeep(entryOf func(i int) (keys []string, value string)) keptCount {
 	if !d.labelsFollowMarks() {
 		return unkept
 	}
@@ -40,12 +40,14 @@ func (d *Document) countToKeep(entryOf func(i int) (key, value string)) keptCoun
 		if label.List == nil {
 			continue
 		}
-		key, value := entryOf(i)
-		if bytes += len(key) + len(value) + 2; bytes > d.roomForCounts() {
-			return unkept
-		}
-		if key != "" && !strings.ContainsAny(key, " \n") { // No ID has one, nor any citation's number.
-			values[key] = append(values[key], value)
+		keys, value := entryOf(i)
+		for _, key := range keys {
+			if bytes += len(key) + len(value) + 2; bytes > d.roomForCounts() {
+				return unkept
+			}
+			if key != "" && !strings.ContainsAny(key, " \n") { // No ID has one, nor any citation's number.
+				values[key] = append(values[key], value)
+			}
 		}
 	}
 	var lines strings.Builder

@@ -38,7 +38,9 @@ func (d *Document) KeepLabels() {
 		KeepNoLabels(d.Sheet)
 		return
 	}
-	d.keepCount(memoOf(d.Sheet, labelsPurpose), func(i int) (id, numbers string) { return string(d.paragraphs[i].ID()), d.labels[i].Numbers() })
+	d.keepCount(memoOf(d.Sheet, labelsPurpose), func(i int) (ids []string, numbers string) {
+		return []string{string(d.paragraphs[i].ID())}, d.labels[i].Numbers()
+	})
 }
 
 // KeepNoLabels spares the versions with the same lines another try.

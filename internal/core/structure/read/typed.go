@@ -53,7 +53,7 @@ func (d *Document) citing() *citing {
 		return c
 	}
 	whole := d.Sheet.Text(0, d.Sheet.Len())
-	c.citations = slices.DeleteFunc(numbering.Citations(whole), func(cited numbering.Citation) bool { return isInField(d.Sheet, cited) })
+	c.citations = slices.DeleteFunc(numbering.Citations(whole, titleOf(d.Sheet)), func(cited numbering.Citation) bool { return isInField(d.Sheet, cited) })
 	if len(c.citations) == 0 {
 		return c
 	}
@@ -78,8 +78,8 @@ func (c *citing) indexNumbers(isWanted func(numbering.Label) bool) []string {
 		if !isWanted(label) {
 			continue
 		}
-		if numbers[i] = c.numberOf(i); numbers[i] != "" {
-			c.byNumber[numbers[i]] = append(c.byNumber[numbers[i]], i)
+		for _, name := range c.namesOf(i) {
+			numbers[i], c.byNumber[name] = cmp.Or(numbers[i], name), append(c.byNumber[name], i)
 		}
 	}
 	return numbers
@@ -101,6 +101,9 @@ const mostNamesakes = 50
 
 // named gives the clauses that it names now, and whether their caption is its own. The "(a)" of "2.2(a)" may be within a paragraph, so it also gives their number.
 func (c citing) named(cited numbering.Citation) (number string, clauses []int, hasCaption bool) {
+	if cited.IsRelative() {
+		return cited.Number, c.nearestItems(cited), false
+	}
 	for number = cited.Number; c.byNumber[number] == nil && strings.Contains(number, "("); {
 		number = number[:strings.LastIndex(number, "(")]
 	}
@@ -133,7 +136,9 @@ func (c citing) record(p *sheet.Plan, key string, cited numbering.Citation) {
 func (d *Document) recordCitations(p *sheet.Plan) {
 	c := d.citing()
 	for _, cited := range c.citations {
-		if p.Value(importedKey(cited)) == "" {
+		if cited.IsRelative() { // Those that read alike mean different items.
+			c.record(p, confirmedKey(cited, vocab.NameParagraph(p, cited.From)), cited)
+		} else if p.Value(importedKey(cited)) == "" {
 			c.record(p, importedKey(cited), cited)
 		}
 	}
@@ -174,6 +179,8 @@ func RecordTypedCitations(p *sheet.Plan, meanings string, isPlain bool) (hasReco
 		switch _, clauses, _ := c.named(cited); {
 		case len(clauses) == 0 || meant[cited.Number] != "":
 			continue
+		case cited.IsRelative():
+			c.record(p, confirmedKey(cited, vocab.NameParagraph(p, cited.From)), cited)
 		case p.Value(key) == "":
 			c.record(p, key, cited)
 		case p.Value(key) == c.presentMeaning(cited):
@@ -220,7 +227,7 @@ func unrecordedAmong(s *sheet.Sheet, typed []numbering.Citation, orCorrected boo
 func typedBy(p *sheet.Plan) (typed []numbering.Citation, replaced map[numbering.Citation]numbering.Citation) {
 	around := func(s *sheet.Sheet, from, to int) []numbering.Citation {
 		from = max(0, from-longestCaption)
-		all := numbering.Citations(s.Text(from, min(s.Len(), to+longestCaption)))
+		all := numbering.Citations(s.Text(from, min(s.Len(), to+longestCaption)), titleOf(s))
 		for i := range all {
 			all[i].From += from
 		}
@@ -231,7 +238,7 @@ func typedBy(p *sheet.Plan) (typed []numbering.Citation, replaced map[numbering.
 		isBefore, isAfter bool
 	}
 	place := func(cited numbering.Citation, at, length int) placed {
-		return placed{cited.Number, cited.From+len(cited.Number) <= at, cited.From >= at+length}
+		return placed{cited.Number, cited.To() <= at, cited.From >= at+length}
 	}
 	growth := 0
 	for _, patch := range p.Patches() {
@@ -264,7 +271,7 @@ func typedBy(p *sheet.Plan) (typed []numbering.Citation, replaced map[numbering.
 // presentMeaning is what a record of it would now say, or "" if it needs none or cannot have one.
 func (c citing) presentMeaning(cited numbering.Citation) string {
 	meaning, clauses, _ := c.named(cited)
-	if cited.Caption != "" || len(clauses) == 0 {
+	if cited.Caption != "" || cited.IsRelative() || len(clauses) == 0 {
 		return ""
 	}
 	for _, i := range clauses {
@@ -291,7 +298,7 @@ func (d *Document) Witnesses() (all []Witness) {
 		if meaning := c.presentMeaning(cited); meaning != "" {
 			_, _, isWrong := c.meant(cited)
 			content := sheet.Props("").With(vocab.KindKey, vocab.Markup).With(sheet.NameKey, importedKey(cited)).With(vocab.TargetKey, meaning)
-			all = append(all, Witness{cited.From, cited.From + len(cited.Number), content, isWrong})
+			all = append(all, Witness{cited.From, cited.To(), content, isWrong})
 		}
 	}
 	return all
@@ -303,7 +310,7 @@ func (c citing) recordOf(cited numbering.Citation) string {
 }
 
 func witnessOf(s *sheet.Sheet, cited numbering.Citation) (record string) {
-	for _, o := range s.Objects(cited.From, cited.From+len(cited.Number)) {
+	for _, o := range s.Objects(cited.From, cited.To()) {
 		if content := s.Content(o.ID); content.Get(sheet.NameKey) == importedKey(cited) {
 			record = content.Get(vocab.TargetKey)
 		}
@@ -323,14 +330,14 @@ func (d *Document) CitationsToCheck() (items []Item) {
 	c := d.citing()
 	for _, cited := range c.citations {
 		number, meant, isWrong := c.meant(cited)
-		if !isWrong {
+		if !isWrong || len(number) <= cited.Implied { // The citation before has that number, and is listed.
 			continue
 		}
 		it := Item{ID: CitationPrefix + strconv.Itoa(cited.From), Kind: TypedReference, Reason: Renumbered}
-		if len(meant) == 1 {
+		if len(meant) == 1 && !cited.IsRelative() && !cited.IsOfSchedule && numbering.IsCitable(c.numberOf(meant[0])) {
 			it.Value, it.TargetAt = c.numberOf(meant[0]), &c.paragraphs[meant[0]].From
 		}
-		items = append(items, d.itemOn(cited.From, cited.From+len(number), it))
+		items = append(items, d.itemOn(cited.From, min(cited.To(), cited.From+len(number)-cited.Implied), it))
 	}
 	return items
 }
@@ -345,7 +352,9 @@ func (c citing) meant(cited numbering.Citation) (number string, clauses []int, i
 		return number, nil, false
 	}
 	recorded := strings.Fields(c.recordOf(cited))
-	if len(recorded) == 0 {
+	if len(recorded) == 0 && cited.IsRelative() {
+		return number, nil, false
+	} else if len(recorded) == 0 {
 		clauses = c.byCaption[numbering.CaptionOf(cited.Caption)]
 		return number, clauses, len(clauses) > 0
 	}
@@ -354,13 +363,13 @@ func (c citing) meant(cited numbering.Citation) (number string, clauses []int, i
 		switch i := c.IndexAt(p.From); {
 		case !found || c.numberOf(i) == "":
 			isWrong = true
-		case c.numberOf(i) != recorded[0]:
+		case !c.hasNumber(i, recorded[0]):
 			clauses, isWrong = append(clauses, i), true
 		}
 	}
 	for id := range strings.FieldsSeq(c.Sheet.Value(formerKey(cited, c.ParagraphAt(cited.From).ID()))) {
 		p, found := c.Find(sheet.ID(id))
-		if i := c.IndexAt(p.From); found && c.numberOf(i) == recorded[0] {
+		if i := c.IndexAt(p.From); found && c.hasNumber(i, recorded[0]) {
 			return recorded[0], nil, false
 		} else if found && !slices.Contains(clauses, i) {
 			clauses = append(clauses, i) // It may mean either, so no number is proposed.
