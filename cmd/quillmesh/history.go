@@ -98,6 +98,9 @@ func showWayBack(ctx context.Context, c *client.Client, doc string, past client.
 	for _, change := range redline.Compare(now.Text, past.Text, 0, time.Now().Add(time.Second)) {
 		fmt.Printf("at %d: %q becomes %q\n", change.At, change.Deleted, change.Inserted)
 	}
+	if err := showNotesOnWayBack(ctx, c, doc, now, past); err != nil {
+		return err
+	}
 	fmt.Println("Formatting, numbering and tables, which are not listed here, would also be as they were then.")
 	return fmt.Errorf("nothing has been changed. To make these changes, run: quillmesh earlier %s %s --restore --base %s", doc, past.Version, now.Version)
 }

@@ -53,3 +53,26 @@ func BenchmarkSearchInANumberedContract(b *testing.B) {
 		searchAround(d, r.IntN(contractSize-1000))
 	}
 }
+
+func TestItemsInAListOfTheirOwnLieWithinTheirClause(t *testing.T) {
+	const words = "Liability\nIt is liable, except for:\nprofit\ndata\nThe cap is ten.\nLaw\n"
+	d := written(words).doc
+	v := stored.Live(d, d.Version())
+	p := v.Plan("first:1", 1)
+	for i, line := range sheet.Collect(p.Paragraphs(0, p.Len()-1)) {
+		list, level := []string{"legal", "legal", "decimal:items", "decimal:items", "legal", "legal"}[i], "011110"[i:i+1]
+		p.SetMark(line.From, sheet.NewMark(sheet.ID(fmt.Sprint(i+1)), sheet.Props("").With("list", list).With("level", level)))
+	}
+	e := &text.Edit{Base: d.Version()}
+	v.Emit(p, text.Editing, e)
+	d.Apply(e)
+	f := d.Freeze()
+	defer f.Release()
+	sections := SectionsOf(f.Reader(f.Version()), stored.At(f, f.Version()).Labels(len(words)))
+	for number, want := range map[string]string{"1.1": "It is liable, except for:\nprofit\ndata\n", "1.1(b)": "data\n", "1.2": "The cap is ten.\n"} {
+		at, err := sections.Numbered(number, 0, len(words))
+		if s := sections.Around(at); err != nil || words[s.From:s.To] != want {
+			t.Errorf("%s is %q: %v", number, words[s.From:s.To], err)
+		}
+	}
+}

@@ -1,6 +1,9 @@
 package rewrite
 
-import "slices"
+import (
+	"slices"
+	"strings"
+)
 
 // This file decides what is listed, and never where anything goes.
 
@@ -111,7 +114,7 @@ func (c *change) isRepeated(k int) bool {
 func (c *change) isSureOfTwin(i int) bool {
 	was := &c.old.tokens[i]
 	is := &c.new.tokens[was.twin]
-	if !c.isSureOfLine(was.line, is.line) || c.isRepeated(was.line) {
+	if !c.isSureOfLine(was.line, is.line) || c.isRepeated(was.line) || c.hasLeftItsSentence(i) {
 		return false
 	}
 	if !was.counts() || c.isUnrivalled(i) {
@@ -119,4 +122,42 @@ func (c *change) isSureOfTwin(i int) bool {
 	}
 	// A sign is also as sure as the word that it still follows.
 	return was.kind == sign && i > 0 && was.twin > 0 && c.old.tokens[i-1].counts() && c.old.tokens[i-1].twin == was.twin-1 && c.isUnrivalled(i-1)
+}
+
+// hasLeftItsSentence reports whether an old token ends a sentence that has changed words with another.
+// Two sentences that end alike may have changed places, and the comparison would then have left their ends behind.
+func (c *change) hasLeftItsSentence(i int) bool {
+	t := &c.old.tokens[i]
+	if t.hasMoved || !t.endsSentence() && !c.old.tokens[min(i+1, len(c.old.tokens)-1)].endsSentence() {
+		return false
+	}
+	was, is := c.old.sentenceUpTo(i), c.new.sentenceUpTo(t.twin)
+	return c.old.hasWordsOutside(was, is) && c.new.hasWordsOutside(is, was)
+}
+
+// hasWordsOutside reports whether several words among some tokens have twins outside some of the other side's.
+func (s *side) hasWordsOutside(own, other bounds) bool {
+	outside := 0
+	for _, t := range s.tokens[own.from:own.to] {
+		if t.kind == word && t.twin != none && (t.twin < other.from || t.twin >= other.to) {
+			outside++
+		}
+	}
+	return outside > 1
+}
+
+func (t *token) endsSentence() bool { return t.kind == sign && strings.Contains(".;!?", t.words) }
+
+// longestSentence is in tokens.
+const longestSentence = 200
+
+// sentenceUpTo gives the tokens of a sentence that come before one.
+func (s *side) sentenceUpTo(i int) bounds {
+	from := i
+	for ; from > max(s.lines[s.tokens[i].line].tokens.from, i-longestSentence); from-- {
+		if s.tokens[from-1].endsSentence() && s.tokens[from].kind == space {
+			break
+		}
+	}
+	return bounds{from, i}
 }

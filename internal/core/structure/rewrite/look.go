@@ -149,9 +149,25 @@ func (c *change) lookOfGap(gap bounds) (_ text.Look, replaced bounds, found bool
 	}
 	from, to := c.old.tokens[replaced.from].at, c.old.tokens[replaced.to].at
 	if from < to {
-		return lookInPlaceOf(c.oldSpans(from, to)), replaced, true
+		look := lookInPlaceOf(c.oldSpans(from, to))
+		for span := range c.oldSpans(from, to) {
+			look = meaningOnly(look, span.Look)
+		}
+		return look, replaced, true
 	}
-	return lookBetween(c.oldLookAt(from-1), c.oldLookAt(from), atStart), replaced, true
+	before, behind := c.oldLookAt(from-1), c.oldLookAt(from)
+	return meaningOnly(lookBetween(before, behind, atStart), behind), replaced, true
+}
+
+// meaningOnly takes from a look what changes the meaning of words, unless another look has that too. A writer who sees only the text does not
+// know that a neighbour is struck out or raised.
+func meaningOnly(look, other text.Look) text.Look {
+	for _, key := range [...]string{"strike", "script"} {
+		if look.Get(key) != other.Get(key) {
+			look = look.With(key, "")
+		}
+	}
+	return look
 }
 
 // gapEnd returns the first token from one on that has a twin, or ends the line.

@@ -141,7 +141,7 @@ func CompareReply(ctx context.Context, doc writing.Document, reviewed review.Tex
 			r.surveyed() // It must not outlast the memory that it was given.
 		}
 	}()
-	for _, step := range []func() error{r.compare, r.followBookmarks, r.suggestWords, r.suggestFormats, r.suggestInParts, r.noticeCharts, r.noticeShiftedRows, r.noticeTheRest, r.addComments} {
+	for _, step := range []func() error{r.compare, r.followBookmarks, r.suggestWords, r.suggestFormats, r.suggestInParts, r.noticeCharts, r.noticeShiftedRows, r.listUnsentRows, r.noticeTheRest, r.addComments} {
 		if err := cmp.Or(step(), ctx.Err()); err != nil {
 			return nil, err
 		}
