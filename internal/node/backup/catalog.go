@@ -8,28 +8,25 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
-
 	"quillmesh.dev/quillmesh/internal/node/backup/objects"
-)
-
-const (
-	runPrefix = "run-"
-	// atOnce is how many requests may be open at a store.
-	atOnce = 8
 )
 
 // Catalog is what a store has of one cluster.
 type Catalog struct {
-	runs    []*run
-	horizon int64 // earlier times have been given up
-	all     [partCount][]located
-	kept    [partCount][]located
+	runs        []*run
+	foreign     []*run // of other clusters
+	remnants    []*run
+	horizons    []string // the names of their records
+	countedFrom int64    // the time that the horizon was counted back from, if that is known
+	horizon     int64    // earlier times have been given up
+	all         [partCount][]located
+	kept        [partCount][]located
 
-	until    map[string]int64 // the branches of the lineage that is followed, and how far each belongs to it
-	choice   choice
-	twins    map[branchSite]twins
-	diverged error // nothing can be restored until a person has chosen
+	until     map[string]int64 // the branches of the lineage that is followed, and how far each belongs to it
+	choice    choice
+	timelines [partCount][]timeline // of that lineage, in order
+	twins     map[branchSite]twins
+	diverged  error // nothing can be restored until a person has chosen
 }
 
 // located is a stretch whose end is filled in.
@@ -38,54 +35,39 @@ type located struct {
 	run *run
 }
 
-func loadRuns(ctx context.Context, from objects.Store) ([]*run, error) {
-	names, err := from.List(ctx, "")
-	if err != nil {
-		return nil, fmt.Errorf("list the backups: %w", err)
-	}
-	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, runPrefix) })
-	runs := make([]*run, len(names))
-	var loading errgroup.Group
-	loading.SetLimit(atOnce)
-	for i, name := range names {
-		loading.Go(func() (err error) {
-			if runs[i], err = loadRun(ctx, from, name); errors.Is(err, ErrDamaged) {
-				return fmt.Errorf("%w. To go on without that run, move the folder %s out of the store", err, name)
-			}
-			return err
-		})
-	}
-	err = loading.Wait()
-	return slices.DeleteFunc(runs, func(r *run) bool { return r == nil }), err
-}
-
 // Load reads no piece, and needs no key. The cluster's ID may be 0 if the store has only one.
 func Load(ctx context.Context, from objects.Store, cluster uint64) (*Catalog, error) {
-	runs, err := loadRuns(ctx, from)
+	return load(ctx, from, cluster, nil)
+}
+
+func load(ctx context.Context, from objects.Store, cluster uint64, settled map[string]*run) (*Catalog, error) {
+	runs, names, err := loadRuns(ctx, from, settled)
 	if err != nil {
 		return nil, err
 	}
+	c := &Catalog{remnants: filter(runs, func(r *run) bool { return r.isRemnant })}
+	runs = filter(runs, func(r *run) bool { return !r.isRemnant })
 	if cluster == 0 {
 		if cluster, err = onlyCluster(runs); err != nil {
 			return nil, err
 		}
 	}
-	c := &Catalog{runs: slices.DeleteFunc(runs, func(r *run) bool { return r.Cluster != cluster })}
+	c.runs, c.foreign = filter(runs, func(r *run) bool { return r.Cluster == cluster }), filter(runs, func(r *run) bool { return r.Cluster != cluster })
 	if len(c.runs) == 0 {
 		return nil, errNothing
 	}
 	for _, r := range c.runs {
 		for _, s := range r.Stretches {
-			s.To = r.last(s)
+			if s.To.Segment == 0 {
+				s.To, s.tail = r.End.position, r.End.tailOf(s.Part)
+			}
 			s.To.At = r.forExpiry(s.To.At)
 			c.all[s.Part] = append(c.all[s.Part], located{s, r})
 		}
 	}
-	var horizon int64
-	if err := readRecord(ctx, from, horizonName(cluster), &horizon); err != nil && !errors.Is(err, objects.ErrMissing) {
+	if err := c.loadHorizon(ctx, from, cluster, names); err != nil {
 		return nil, err
 	}
-	c.moveHorizon(horizon)
 	_ = c.Follow() // A plan reports it.
 	return c, nil
 }
@@ -118,7 +100,7 @@ func (c *Catalog) moveHorizon(to int64) {
 		reached := map[string]int64{} // by each site, from the horizon
 		for _, s := range all {
 			if s.From.At <= to {
-				reached[s.run.Site] = max(reached[s.run.Site], s.To.At)
+				reached[s.run.Site] = max(reached[s.run.Site], s.reach())
 			}
 		}
 		byTwo := secondLatest(reached)
@@ -154,21 +136,6 @@ func (c *Catalog) floor(r *run) uint64 {
 	return floor
 }
 
-// choose finds the stretch that takes a site's part nearest to a time, and of two such the one with less to replay.
-func (c *Catalog) choose(among branches, site string, p Part, at int64) (best located, found bool) {
-	for _, s := range c.kept[p] {
-		until := c.believedUntil(s.run, p)
-		if !among.has(s.run) || s.run.Site != site || s.From.At > min(at, until) {
-			continue
-		}
-		s.To.At = min(s.run.believed(s.To.At), until)
-		if reach, bests := min(s.To.At, at), min(best.To.At, at); !found || reach > bests || reach == bests && s.Base.At > best.Base.At {
-			best, found = s, true
-		}
-	}
-	return best, found
-}
-
 // run returns nil if there is none of that name.
 func (c *Catalog) run(name string) *run {
 	if i := slices.IndexFunc(c.runs, func(r *run) bool { return r.name == name }); i >= 0 {
@@ -184,6 +151,16 @@ func (c *Catalog) Sites() (sites []string) {
 	}
 	slices.Sort(sites)
 	return slices.Compact(sites)
+}
+
+// AllSites also has those that only the other sites' runs name.
+func (c *Catalog) AllSites() []string {
+	for _, r := range c.runs {
+		if r.Sites != nil {
+			return r.Sites
+		}
+	}
+	return c.Sites()
 }
 
 // Pool is the same in all of a cluster's runs.
