@@ -125,7 +125,7 @@ func (t *seating) likestRows() (places []seat) {
 
 // isShifted reports whether a row has words that were only in other columns, unless it is mostly as it was or has just changed their order.
 func (t *seating) isShifted(row []seat) bool {
-	if old := t.oldRows[row[0].row]; len(old) == len(row) && (isMost(countAlike(old, row), len(row)) || slices.Equal(sortedWords(old), sortedWords(row))) {
+	if old := t.oldRows[row[0].row]; len(old) == len(row) && (isMost(countAlike(old, row), len(row)) || slices.Equal(sortedLines(old), sortedLines(row))) {
 		return false
 	}
 	return slices.ContainsFunc(row, func(x seat) bool {
@@ -134,7 +134,7 @@ func (t *seating) isShifted(row []seat) bool {
 	})
 }
 
-func sortedWords(seats []seat) (words []string) {
+func sortedLines(seats []seat) (words []string) {
 	for _, x := range seats {
 		words = append(words, x.words)
 	}
