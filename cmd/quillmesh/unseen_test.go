@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"quillmesh.dev/quillmesh/client"
 	"quillmesh.dev/quillmesh/internal/lab"
 	"quillmesh.dev/quillmesh/internal/lab/labtest"
 )
@@ -65,4 +66,19 @@ func TestAcceptingAllByAnAuthorSparesSuggestionsThatWereNeverListed(test *testin
 	}
 	t.says("1 of 1 accepted", "accept", "lease", "--all-by", "bot", "--base", base)
 	t.says("Pay in thirty days.\nLiability is capped.\n", "read", "lease", "--fresh")
+}
+
+func TestGoingBackShowsTheNotesThatItWouldRemove(test *testing.T) {
+	test.Parallel()
+	nodes := labtest.Start(test, lab.Config{Delays: &lab.Delays{}}).Nodes
+	t := terminal{T: test, dir: test.TempDir()}.at(nodes[0])
+	t.write("lease.txt", "The cap is one million.\n")
+	t.says("", "import", "lease", "lease.txt")
+	c, err := client.New(client.Config{URLs: []string{nodes[0].URL}})
+	t.check(err)
+	before, err := c.Read(test.Context(), "lease", client.ReadOptions{Fresh: true})
+	t.check(err)
+	_, err = c.Operate(test.Context(), "lease", client.Operating{Base: before.Version, Author: "bob", Operations: []client.Operation{client.AddFootnote(23, "Except for fraud.")}})
+	t.check(err)
+	t.refuses(`the footnote "Except for fraud." goes`, "earlier", "lease", before.Version, "--restore")
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/structure/read"
 )
 
@@ -124,4 +125,14 @@ func TestARowThatLosesACellIsListedUntilItIsConfirmed(t *testing.T) {
 	s.do(0, "Item\nUnits\nPrice\nTea\n2\n10\n", op{Op: "make_table", Columns: 3})
 	s.replace(0, "2\n", "")
 	s.settle(read.InRow, "Tea\n10", op{Op: "confirm"})
+}
+
+func TestBugARowThatIsInsertedBehindATableIsARowOrIsListed(t *testing.T) {
+	known.Bug(t, "last-row-1", "site 0 has")
+	s := begin(t, "Tea\n10\nend\n")
+	s.do(0, "Tea\n10\n", op{Op: "make_table", Columns: 2})
+	s.insertAfter(0, "10\n", "Rum\n20\n")
+	if len(s.Open(0).ToCheck()) == 0 {
+		s.want("[0+1]Tea", "[1+1]10", "[0+1]Rum", "[1+1]20", "end")
+	}
 }
