@@ -53,7 +53,7 @@ func (s Sections) Around(offset int) Section {
 // Numbered gives the start of the one section with a number that starts in [from, to).
 func (s Sections) Numbered(number string, from, to int) (offset int, err error) {
 	const mostNamed = 10
-	var numbers citations
+	numbers := citations{withCited: true}
 	var asLabelled, asCited []Heading
 	wanted := bare(number)
 	for h := range s.scan.headings() {
@@ -85,27 +85,33 @@ func (s Sections) Numbered(number string, from, to int) (offset int, err error) 
 }
 
 // citations has the numbers of the sections that are open, outermost first.
-type citations []citation
+type citations struct {
+	open      []citation
+	withCited bool // Only a search by number needs those.
+}
 
 // A citation is a number as its label spells it, such as "a", and as people cite it, such as "2.2(a)".
 type citation struct{ labelled, cited string }
 
 // of is given each heading in turn. A number in brackets is cited with that of its section, as in 4.2(a).
 func (c *citations) of(h nested) citation {
-	number := citation{bare(h.label), h.place.Cited()}
+	number := citation{labelled: bare(h.label)}
+	if c.withCited {
+		number.cited = h.place.Cited()
+	}
 	if number.labelled == "" {
 		number.labelled = typedNumber(h.title)
 	}
 	if number.cited = cmp.Or(number.cited, number.labelled); h.level > 1 {
-		outer := (*c)[h.level-2]
+		outer := c.open[h.level-2]
 		if strings.HasPrefix(number.labelled, "(") {
 			number.labelled = outer.labelled + number.labelled
 		}
-		if h.place.IsItem() {
+		if c.withCited && h.place.IsItem() {
 			number.cited = outer.cited + "(" + strings.Trim(number.cited[strings.LastIndex(number.cited, "(")+1:], ")") + ")"
 		}
 	}
-	*c = append((*c)[:h.level-1], number)
+	c.open = append(c.open[:h.level-1], number)
 	return number
 }
 

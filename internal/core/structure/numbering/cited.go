@@ -1,21 +1,16 @@
 package numbering
 
-import (
-	"regexp"
-	"strings"
-)
+import "strings"
 
 // People cite a clause in one way, however its label is drawn: "2)", "2.0" and "Article 2 -" are all 2, and "b." under 1.1 is 1.1(b).
 
-var levelNumber = regexp.MustCompile(`%[1-9]`)
-
 // IsItem is true of such as "(a)", "a." and "i)", which are cited after the number of the clause that holds them.
 func (l Label) IsItem() bool {
-	if !l.IsNumber() {
+	if l.List == nil {
 		return false
 	}
-	own := l.List.Levels[l.Level]
-	return strings.Count(own.Text, "%") == 1 && (own.Format == "lowerLetter" || own.Format == "lowerRoman" || strings.HasPrefix(own.Text, "("))
+	own := &l.List.Levels[l.Level]
+	return own.Format != "bullet" && strings.Count(own.Text, "%") == 1 && (own.Format == "lowerLetter" || own.Format == "lowerRoman" || strings.HasPrefix(own.Text, "("))
 }
 
 // Cited is the label's number with those above it in its list, and nothing else that the list draws. It is empty for a bullet.
@@ -25,11 +20,11 @@ func (l Label) Cited() (number string) {
 	}
 	l.latin = true
 	for level := l.Level; level >= 0; level-- {
-		var numerals []string
+		numerals := make([]string, 0, len(l.numbers))
 		own := l.List.Levels[level]
 		highest := level
-		for _, mark := range levelNumber.FindAllString(own.Text, len(l.numbers)) {
-			if shown := int(mark[1] - '1'); shown <= level && own.Format != "bullet" {
+		for _, rest, found := strings.Cut(own.Text, "%"); found && rest != "" && len(numerals) <= level; _, rest, found = strings.Cut(rest, "%") {
+			if shown := int(rest[0]) - '1'; 0 <= shown && shown <= level && own.Format != "bullet" {
 				numerals, highest = append(numerals, l.numeral(shown)), min(highest, shown)
 			}
 		}

@@ -13,13 +13,15 @@ const mostItems = 100
 
 // namesOf gives the numbers by which a reference may cite a paragraph. The first is as its label has it.
 func (c citing) namesOf(i int) (names []string) {
-	label := c.labels[i]
-	if !label.IsNumber() {
+	label, number := c.labels[i], c.numberOf(i)
+	if number == "" {
 		return nil
+	} else if numbering.IsCitable(number) && !strings.HasSuffix(number, ".0") { // Most are, and need no more work.
+		return []string{number}
 	}
 	cited := label.Cited()
-	names = []string{c.numberOf(i), cited}
-	if label.IsItem() && label.Level == 0 { // Its list does not know which clause holds it.
+	names = []string{number, cited}
+	if label.Level == 0 && label.IsItem() { // Its list does not know which clause holds it.
 		own := "(" + strings.Trim(cited, "()") + ")"
 		for k := i - 1; k >= max(0, i-mostItems); k-- {
 			if above := c.labels[k]; above.IsNumber() && !(above.IsItem() && (above.Level == 0 || above.List.Levels[above.Level].Format == label.List.Levels[0].Format)) {
