@@ -364,13 +364,11 @@ func (o *Ops) compareWords(ctx context.Context, edit docs.Edit, atBase review.Ra
 			return
 		}
 	}
-	if view.Text.MayHaveValues() && clash.HasLeft(sheet.At(view.Text, view.Since), sheet.At(view.Text, view.At), atBase.From) {
+	base, now := sheet.At(view.Text, view.Since), sheet.At(view.Text, view.At)
+	if view.Text.MayHaveValues() && clash.HasLeft(base, now, atBase.From) || holdsAnotherClause(base, now, atBase, review.Range{From: from, To: to}) {
 		to = from
 	}
 	result.State, result.Ack.Version = Outdated, a.Version
-	if holdsAnotherClause(sheet.At(view.Text, view.Since), sheet.At(view.Text, view.At), atBase, review.Range{From: from, To: to}) {
-		to = from
-	}
 	result.Current = &Wording{from, to, view.Text.Text(view.At, from, min(to, from+maxWording))}
 }
 

@@ -39,15 +39,10 @@ func apply(p *sheet.Plan, patches []text.Patch, mendsRows bool) {
 		areSimple = areSimple && isSimple(p.Sheet, patch)
 	}
 	ranges := readRanges(p.Sheet, patches, looks)
-	switch {
-	case areSimple:
+	if areSimple {
 		splice(p, patches, looks)
-	case !mendsRows:
-		follow(p, patches, looks)
-	default:
-		bands := readBands(p.Sheet, patches)
-		follow(p, patches, looks)
-		mendRows(p, bands)
+	} else {
+		follow(p, patches, looks, mendsRows)
 	}
 	ranges.mend(p, patches)
 }
@@ -86,14 +81,20 @@ func Whole(s *sheet.Sheet, from, to int, patches []text.Patch) text.Patch {
 	return text.Patch{At: from, Delete: to - from, Insert: words.String() + rest}
 }
 
-// follow is steps 2 to 5.
-func follow(p *sheet.Plan, patches []text.Patch, looks []text.Look) {
+// follow is steps 2 to 6.
+func follow(p *sheet.Plan, patches []text.Patch, looks []text.Look, mendsRows bool) {
 	g, found := grainOf(p.Sheet, patches)
+	var c *change
+	if found {
+		c = readChange(p.Sheet, patches, g)
+	}
+	if mendsRows && (!found || slices.ContainsFunc(c.old.lines, func(l line) bool { return pathOf(l.mark) != "" })) {
+		defer mendRows(p, readBands(p.Sheet, patches))
+	}
 	if !found {
 		followLines(p, patches, looks)
 		return
 	}
-	c := readChange(p.Sheet, patches, g)
 	c.findParents()
 	c.findTwins()
 	c.findHeirs()
