@@ -420,8 +420,9 @@ type FormatStatus struct {
 }
 
 type GivenUp struct {
-	Shares int `json:"shares"`
-	Lifts  int `json:"lifts"`
+	Shares   int `json:"shares"`
+	Lifts    int `json:"lifts"`
+	Settings int `json:"settings,omitzero"`
 }
 
 type Heading struct {
@@ -497,7 +498,7 @@ type InPart struct {
 
 type ItemToCheck struct {
 	ID       string   `json:"id"`
-	Kind     string   `json:"kind"`        // that of an object or a field; or bookmark, typed_reference, table, clause, contents for a table of those, or file for the imported one
+	Kind     string   `json:"kind"`        // that of an object or a field; or bookmark, typed_reference, table, clause, wording, contents for a table of those, or file for the imported one
 	State    string   `json:"state"`       // unsure if it is in the text, or loose if it has no place
 	At       *int     `json:"at,omitzero"` // absent if it is loose
 	Text     string   `json:"text"`
@@ -816,7 +817,7 @@ type OutlineAnswer struct {
 }
 
 type OverrideCost struct {
-	Risk  string   `json:"risk"` // none: these sites have every acknowledged edit; conditional: they have, unless one is on an old disk or has been replaced; loss: edits that only these sites had are lost
+	Risk  string   `json:"risk"` // none: these sites have every acknowledged edit; conditional: they have, unless one is on an old disk, has been replaced, or was left out by an earlier override; loss: edits that only these sites had are lost
 	Sites []string `json:"sites,omitzero"`
 }
 
@@ -890,8 +891,9 @@ type PreviewAnswer struct {
 		Suggestions int `json:"suggestions"` // ours that are undecided
 		Comments    int `json:"comments"`
 	} `json:"withheld"`
-	Unmarked bool   `json:"unmarked,omitzero"` // the reply lacks the turn's mark and has untracked changes, so it may be another deal's file
-	Warning  string `json:"warning,omitzero"`  // for a person to read before the next turn is sent
+	Unmarked bool   `json:"unmarked,omitzero"`  // the reply lacks the turn's mark and has untracked changes, so it may be another deal's file
+	Warning  string `json:"warning,omitzero"`   // for a person to read before the next turn is sent
+	SameText *bool  `json:"same_text,omitzero"` // our agreed text is now that of their last file; absent if no reply has come, or if that could not be found out
 }
 
 type Price struct {
@@ -1035,10 +1037,11 @@ type Reply struct {
 
 type ReplyCounts struct {
 	Suggestions int    `json:"suggestions"`
-	Untracked   int    `json:"untracked"`         // those of the suggestions that they did not track
-	Comments    int    `json:"comments"`          // with the replies to comments
-	Unmarked    bool   `json:"unmarked,omitzero"` // the reply lacks the turn's mark and has untracked changes, so it may be another deal's file
-	Warning     string `json:"warning,omitzero"`  // for a person to read before the next turn is sent
+	Untracked   int    `json:"untracked"`          // those of the suggestions that they did not track
+	Comments    int    `json:"comments"`           // with the replies to comments
+	Unmarked    bool   `json:"unmarked,omitzero"`  // the reply lacks the turn's mark and has untracked changes, so it may be another deal's file
+	Warning     string `json:"warning,omitzero"`   // for a person to read before the next turn is sent
+	SameText    *bool  `json:"same_text,omitzero"` // our agreed text is now that of their last file; absent if no reply has come, or if that could not be found out
 }
 
 type ReserveAnswer struct {
@@ -1382,15 +1385,16 @@ type StructureAck struct {
 }
 
 type StructureAnswer struct {
-	Version     string               `json:"version"`
-	Length      int                  `json:"length"` // of the whole document, in code points
-	Stale       bool                 `json:"stale"`
-	StalenessMS int64                `json:"staleness_ms"`
-	Word        bool                 `json:"word"`       // the document came from a Word file
-	Structured  bool                 `json:"structured"` // false if the whole document is plain text
-	Paragraphs  []ParagraphView      `json:"paragraphs"`
-	Tables      map[string]TableView `json:"tables,omitzero"`
-	Next        int                  `json:"next,omitzero"` // the from of the next page; absent on the last
+	Version      string               `json:"version"`
+	Length       int                  `json:"length"` // of the whole document, in code points
+	Stale        bool                 `json:"stale"`
+	StalenessMS  int64                `json:"staleness_ms"`
+	Word         bool                 `json:"word"`                   // the document came from a Word file
+	Structured   bool                 `json:"structured"`             // false if the whole document is plain text
+	HadStructure bool                 `json:"had_structure,omitzero"` // it is plain text now, but any edit may bring its structure back, and a watch does not flag that
+	Paragraphs   []ParagraphView      `json:"paragraphs"`
+	Tables       map[string]TableView `json:"tables,omitzero"`
+	Next         int                  `json:"next,omitzero"` // the from of the next page; absent on the last
 }
 
 type StructurePatch struct {

@@ -546,6 +546,7 @@ export interface FormatStatus {
 
 export interface GivenUp {
   lifts: number;
+  settings?: number;
   shares: number;
 }
 
@@ -648,7 +649,7 @@ export interface ItemToCheck {
   /** the ID of the edit that left it so; empty if no one edit did */
   edit: string;
   id: string;
-  /** that of an object or a field; or bookmark, typed_reference, table, clause, contents for a table of those, or file for the imported one */
+  /** that of an object or a field; or bookmark, typed_reference, table, clause, wording, contents for a table of those, or file for the imported one */
   kind: string;
   reason: string;
   /** the other wordings that concurrent edits gave a note */
@@ -1032,7 +1033,7 @@ export interface OutlineAnswer {
 }
 
 export interface OverrideCost {
-  /** none: these sites have every acknowledged edit; conditional: they have, unless one is on an old disk or has been replaced; loss: edits that only these sites had are lost */
+  /** none: these sites have every acknowledged edit; conditional: they have, unless one is on an old disk, has been replaced, or was left out by an earlier override; loss: edits that only these sites had are lost */
   risk: string;
   sites?: string[];
 }
@@ -1113,6 +1114,8 @@ export interface PreviewAnswer {
   cut: boolean;
   /** their undecided changes that go out as rejected by us */
   overruled: Overruled[];
+  /** our agreed text is now that of their last file; absent if no reply has come, or if that could not be found out */
+  same_text?: boolean;
   /** the reply lacks the turn's mark and has untracked changes, so it may be another deal's file */
   unmarked?: boolean;
   version: string;
@@ -1309,6 +1312,8 @@ export interface Reply {
 export interface ReplyCounts {
   /** with the replies to comments */
   comments: number;
+  /** our agreed text is now that of their last file; absent if no reply has come, or if that could not be found out */
+  same_text?: boolean;
   suggestions: number;
   /** the reply lacks the turn's mark and has untracked changes, so it may be another deal's file */
   unmarked?: boolean;
@@ -1745,6 +1750,8 @@ export interface StructureAck {
 }
 
 export interface StructureAnswer {
+  /** it is plain text now, but any edit may bring its structure back, and a watch does not flag that */
+  had_structure?: boolean;
   /** of the whole document, in code points */
   length: number;
   /** the from of the next page; absent on the last */

@@ -705,6 +705,7 @@ FormatStatus = TypedDict("FormatStatus", {
 
 GivenUp = TypedDict("GivenUp", {
     "lifts": int,
+    "settings": NotRequired[int],
     "shares": int,
 })
 
@@ -1108,6 +1109,7 @@ PreviewAnswer = TypedDict("PreviewAnswer", {
     "comments": list[SentComment],
     "cut": bool,
     "overruled": list[Overruled],
+    "same_text": NotRequired[bool],
     "unmarked": NotRequired[bool],
     "version": str,
     "warning": NotRequired[str],
@@ -1234,6 +1236,7 @@ ReplaceRequest = TypedDict("ReplaceRequest", {
 
 ReplyCounts = TypedDict("ReplyCounts", {
     "comments": int,
+    "same_text": NotRequired[bool],
     "suggestions": int,
     "unmarked": NotRequired[bool],
     "untracked": int,
@@ -1498,6 +1501,7 @@ TableView = TypedDict("TableView", {
 })
 
 StructureAnswer = TypedDict("StructureAnswer", {
+    "had_structure": NotRequired[bool],
     "length": int,
     "next": NotRequired[int],
     "paragraphs": list[ParagraphView],
