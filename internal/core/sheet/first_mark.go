@@ -27,6 +27,20 @@ func (s *Sheet) FirstMarkAt(at int, was, is text.Look) (m FirstMark, found bool)
 	return FirstMark{at, s.current(now).Props() != old.withSpread().Props(), stored != now, stored}, true
 }
 
+// FirstMarks are those that the plan gives, in order.
+func (p *Plan) FirstMarks() (marks []FirstMark) {
+	for _, x := range p.draft.pieces.within(0, p.Len()) {
+		if Mark(x.paints).ID() == "" {
+			continue
+		}
+		was := p.Base().storedLook(x.base)
+		if m, found := p.FirstMarkAt(x.base, was, x.painted(was)); found {
+			marks = append(marks, m)
+		}
+	}
+	return marks
+}
+
 // Foreseeing returns a sheet that reads the same, but knows the marks that its lines have been given since. Those are in order.
 func (s *Sheet) Foreseeing(marks []FirstMark) *Sheet {
 	return &Sheet{source: s.source, foreseen: marks}

@@ -2,6 +2,7 @@ package text
 
 import (
 	"iter"
+	"math"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -228,10 +229,24 @@ func (f *Frozen) Text(at mesh.Vector, from, to int) string {
 // Diff returns the patches that turn the text at from into the text at to, which must include from.
 func (f *Frozen) Diff(from, to mesh.Vector) []Patch {
 	f = f.holding(from)
+	return f.diff(from, to, f.leaves(), 0, math.MaxInt)
+}
+
+// DiffNear is Diff for the leaves that hold the offsets first to last of the text at from. Its first and last patches may be cut short.
+func (f *Frozen) DiffNear(from, to mesh.Vector, first, last int) []Patch {
+	f, v := f.holding(from), versionSetOf(from)
+	leaves, start := f.unmeasuredFrom(&v, first)
+	return f.diff(from, to, leaves, start, last)
+}
+
+// diff is given the offset of the first leaf, and ends with the leaf that holds another.
+func (f *Frozen) diff(from, to mesh.Vector, leaves iter.Seq[*leaf], at, last int) []Patch {
 	before, after := versionSetOf(from), versionSetOf(to)
 	var patches patchWriter
-	at := 0
-	for l := range f.leaves() {
+	for l := range leaves {
+		if at > last {
+			break
+		}
 		if l.touched.allIn(&before) {
 			at += l.newest
 			continue

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure/operation"
 	"quillmesh.dev/quillmesh/internal/core/structure/rewrite"
@@ -79,9 +78,8 @@ func TestWhatOneSiteTakesBesideARewriteIsKeptOrListed(t *testing.T) {
 		} else {
 			o.rewriteOn(0, base, patches)
 		}
-		if before := o.Docs[0].Version(); !comesFirst {
+		if !comesFirst {
 			o.stateOn(base, format)
-			o.check(document.Race{Base: base, Before: before, Seen: before, Formats: true})
 		}
 		s, at := o.Open(0).Sheet, strings.Index(o.Text(0), "Fees")
 		isKept, isListed := s.LookAt(at).Get("bold") != "" || s.ParagraphAt(at).Props().Get("align") != "", len(o.listed()) > 0

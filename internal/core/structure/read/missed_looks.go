@@ -44,6 +44,19 @@ func NoteMissed(values map[string]string, base *sheet.Sheet, formatted []sheet.S
 	}
 }
 
+// NoteCutLines adds a register for each formatted line that some patches took away whole, as a move does.
+func NoteCutLines(values map[string]string, base *sheet.Sheet, formatted []sheet.Span, patches []text.Patch) {
+	r := rewriting{base: base, patches: patches, values: values}
+	for _, span := range formatted {
+		for _, p := range r.among(span.From, span.To) {
+			from := max(span.From, p.At)
+			if line := base.ParagraphAt(from); p.Insert == "" && p.At <= line.From && line.To < p.At+p.Delete && line.From < line.To {
+				r.note(line, base.Text(from, min(span.To, line.To)))
+			}
+		}
+	}
+}
+
 // NoteLost adds the register for some formatted words of a base, whose formatting is known to be lost.
 func NoteLost(values map[string]string, base *sheet.Sheet, at int, words string) {
 	(&rewriting{base: base, values: values}).note(base.ParagraphAt(at), words)

@@ -227,17 +227,38 @@ func (r *Reformatted) Over(base *sheet.Sheet) *sheet.Sheet {
 }
 
 // missed is for an edit that states its structure, and so cannot take over what its site has merged since its base.
-// It gives the registers that list the formatting which its patches would cost.
-func (v *Version) missed(p *sheet.Plan) map[string]string {
+// It gives the registers that list the formatting which either of those would cost the other.
+func (v *Version) missed(p *sheet.Plan, paints []text.Paint) map[string]string {
 	f, base, values := v.frozen, v.at, map[string]string{}
 	if f == nil || base == f.Version() {
 		return values
 	}
+	v.noteMissedRewrites(values, p, read.FormattedBy(paints))
 	patches := p.Patches()
 	if theirs := reformatted(f, since(base, f), patches, p.Base()); theirs != nil {
 		read.NoteMissed(values, p.Base(), theirs.formatted, theirs.marks, patches)
 	}
 	return values
+}
+
+// noteMissedRewrites reads only the lines that a plan formats, so that its own version has their items. It leaves a formatting
+// of many pages to the check of races, and so words that were replaced here and written again far away.
+func (v *Version) noteMissedRewrites(values map[string]string, p *sheet.Plan, own []sheet.Span) {
+	const mostChars = 20_000
+	marks, from, to := p.FirstMarks(), math.MaxInt, 0
+	for _, s := range own {
+		from, to = min(from, s.From), max(to, s.To)
+	}
+	for _, m := range marks {
+		from, to = min(from, m.At), max(to, m.At+1)
+	}
+	if from >= to || to-from > mostChars {
+		return
+	}
+	base := p.Base()
+	patches := v.frozen.DiffNear(v.at, v.frozen.Version(), base.ParagraphAt(from).From, to)
+	read.NoteMissed(values, base, own, marks, patches)
+	read.NoteCutLines(values, base, own, patches)
 }
 
 // ReformattedBetween compares the looks that two versions give those characters of a base which some patches may

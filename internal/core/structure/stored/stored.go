@@ -230,7 +230,7 @@ func (v *Version) noteForRaces(p *sheet.Plan, strength text.Strength, e *text.Ed
 	paints := cmp.Or(e.Values, &text.Values{}).Paints
 	values := read.Removals(p, paints, strength)
 	if strength == text.Editing {
-		maps.Copy(values, read.MovesAndFormatting(p, paints, v.missed(p)))
+		maps.Copy(values, read.MovesAndFormatting(p, paints, v.missed(p, paints)))
 	}
 	if len(values) == 0 {
 		return
