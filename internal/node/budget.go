@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -31,6 +32,7 @@ func newBudget(total memory.Size, stopwatch func() time.Duration) *budget {
 	shares := total.Shares()
 	documents := document.NewResources(shares.Documents, stopwatch)
 	documents.ProcessorTime, documents.Connections = processorTime, capacity.NewShare(shares.Connections)
+	documents.Cores = runtime.GOMAXPROCS(0)
 	documents.LogFault = func(doc, work string, err error) {
 		slog.Error("a bug stopped some work on a document", "doc", doc, "work", work, "error", err)
 	}

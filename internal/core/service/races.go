@@ -109,7 +109,7 @@ func (s *Service) startCheck(x *raceCheck, d *document.Document, frozen *text.Fr
 		result := checkIn(frozen, races, oldest, resources)
 		return job.Result{Then: func() {
 			for payer, cost := range result.costs {
-				resources.Charge(payer, cost, s.now())
+				resources.ChargeAside(payer, cost, s.now())
 			}
 			if result.faults != nil && resources.LogFault != nil {
 				resources.LogFault(x.doc, "checking raced formatting", result.faults)
