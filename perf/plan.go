@@ -36,7 +36,7 @@ var (
 		{name: "idle", args: "idle --warm-up 1s --duration 10s", figures: "idle_cores", fresh: true, since: final},
 	}
 	heavy = []job{
-		{name: "secure", args: peak.args + " --secure", figures: steadyFigures, since: previous},
+		{name: "secure", args: peak.args + " --secure --one-credential", figures: steadyFigures, since: previous},
 		{name: "day", args: "day --duration 20s --longest-wait 10s --period 15s", fresh: true, since: previous,
 			figures: "ack_p99_ms node_cores if_unchanged_p99_ms search_p99_ms name_p99_ms redline_p99_ms"},
 		{name: "warm", args: "hot --rate 20000 --duration 30s --warm-up 2s", figures: steadyFigures},

@@ -13,6 +13,8 @@ Status: stands.
 | `--formatted` | Now plays any scenario on this contract | Its bold words were a third kind of text to keep up. |
 | Counted costs | A contract of 1 MB in three replicas, with a stage for each kind | The statements need a process for each stage. At 1 MB the eleven take about 30 s of one core. |
 
+**A credential each.** With `--secure`, all 550 writers at first sent under one administrator's credential. A node then charged all their planning to one payer, who may have a quarter of a core, and took them all for one author. No firm works so. When Peak starts its own secure cluster, each agent now has a credential with the role agent, and each editor and reviewer one with the role editor, in their own names. The import, the watchers and the checks keep the administrator's. So do `--batch`, since a batch has one credential, and a cluster given by `--site`, whose authority the load lacks. `--plain` and the other scenarios are unchanged. `--one-credential` repeats the earlier load, and secure figures of the real contract from before this change compare only with that.
+
 ## What it showed
 
 Three nodes and the load shared four cores of a crowded machine, so only the shares mean much.

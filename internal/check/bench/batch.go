@@ -51,7 +51,7 @@ func (w *worker) postBatch(batch []*edit) {
 		return
 	}
 	body = append(body[:len(body)-1], "]}"...)
-	status, answer, inDoubt, err := w.exchange("POST /v1/edits", body, func() {
+	status, answer, inDoubt, err := w.exchange("", "POST /v1/edits", body, func() {
 		for _, e := range edits {
 			e.sent.set(r.now() - e.due)
 		}

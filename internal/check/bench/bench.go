@@ -89,6 +89,8 @@ type run struct {
 	pace         atomic.Pointer[pace]
 	doing        atomic.Pointer[string]
 
+	credentialEach bool // every writer and reviewer has a credential in their own name
+
 	loading, watching      context.Context
 	stopLoad, stopWatching context.CancelFunc
 	load, watchers, audits sync.WaitGroup

@@ -82,6 +82,7 @@ func (t *timings) within(w window, floor time.Duration) map[step]StepFigures {
 // A question is a request other than an edit of the mix.
 type question struct {
 	step       step
+	credential string // if not the run's own
 	line       string
 	body       []byte
 	status     int    // of its answer, if not 200
@@ -120,7 +121,7 @@ func (r *run) ask(doc *document, home *site, q question, into any) reply {
 		if attempt > 0 && attempt%3 == 0 {
 			time.Sleep(retryPause(attempt))
 		}
-		status, refusal, err := doc.sender(doc.route(home, attempt, r.now())).call(q.line, q.body, into)
+		status, refusal, err := doc.sender(doc.route(home, attempt, r.now())).call(q.credential, q.line, q.body, into)
 		why := refusal.Code
 		switch {
 		case err != nil:
@@ -144,11 +145,11 @@ func (r *run) ask(doc *document, home *site, q question, into any) reply {
 type refusal struct{ Code, Detail string }
 
 // call makes one attempt, on a connection that is kept for the next. It waits for its turn, or a slow node would leave the edits no descriptors.
-func (l *sender) call(line string, body []byte, into any) (status int, why refusal, err error) {
+func (l *sender) call(credential, line string, body []byte, into any) (status int, why refusal, err error) {
 	l.calls <- struct{}{}
 	defer func() { <-l.calls }()
 	w := worker{sender: l, conn: l.takeSpare()}
-	status, answer, _, err := w.exchange(line, body, func() {})
+	status, answer, _, err := w.exchange(credential, line, body, func() {})
 	switch {
 	case err != nil:
 		l.failed.Store(int64(l.run.now()))

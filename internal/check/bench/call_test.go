@@ -34,7 +34,7 @@ func TestSearchesAtASlowNodeLeaveTheEditsTheirDescriptors(t *testing.T) {
 	var agents sync.WaitGroup
 	for i := range 200 {
 		agents.Go(func() {
-			if status, _, err := r.sites[i%3].senders[0].call("GET /v1/docs/lease/search?q=rent", nil, new(struct{})); status != http.StatusOK {
+			if status, _, err := r.sites[i%3].senders[0].call("", "GET /v1/docs/lease/search?q=rent", nil, new(struct{})); status != http.StatusOK {
 				t.Errorf("a search got %d: %v", status, err)
 			}
 		})

@@ -101,7 +101,7 @@ func (m *mirror) openWatch(from beginning) (fd int, err error) {
 		asking.headers += "Accept-Encoding: gzip\r\n"
 		c.endpoint = &asking
 	}
-	if err := c.send(line, nil); err != nil {
+	if err := c.send("", line, nil); err != nil {
 		return 0, err
 	}
 	if h, err := c.readHead(); err != nil || h.status != http.StatusOK {

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"quillmesh.dev/quillmesh/client"
+	"quillmesh.dev/quillmesh/internal/identity/auth"
 	"quillmesh.dev/quillmesh/internal/prose"
 )
 
@@ -154,7 +155,13 @@ func (r *run) newDocument(i int, c cast) *document {
 }
 
 func (r *run) hire(s *site, kind string) *writer {
-	w := &writer{name: fmt.Sprintf("%s%s-%s%d", r.prefix, r.id, kind, len(r.writers)), index: len(r.hired), site: s}
+	role := auth.Editor
+	if kind == "a" {
+		role = auth.Agent
+	}
+	name := fmt.Sprintf("%s-%s%d", r.id, kind, len(r.writers))
+	who := r.newIdentity(name, role)
+	w := &writer{name: who.prefix + name, credential: who.credential, index: len(r.hired), site: s}
 	r.writers[w.name], r.hired = w, append(r.hired, w)
 	return w
 }

@@ -94,7 +94,7 @@ func (r *run) issueTo(doc *document, a author, home *site, due time.Duration, ag
 // newEdit records an edit, which must then be sent.
 func (r *run) newEdit(doc *document, a author, home *site, due time.Duration, d draft) *edit {
 	index, rec := home.records.addInMode(due, doc.index, d.tokens, d.insert > 0, false, d.kind)
-	e := &edit{record: rec, doc: doc, home: home, line: doc.post, baseAge: due - d.base.at}
+	e := &edit{record: rec, doc: doc, home: home, line: doc.post, credential: d.writer.credential, baseAge: due - d.base.at}
 	if d.kind == formatting {
 		e.line = "POST /v1/docs/" + doc.name + "/structure"
 	}

@@ -107,9 +107,10 @@ const gap = -1
 
 // A writer is one agent or editor. It stays with one site and one document.
 type writer struct {
-	name  string
-	index int // among the run's writers
-	site  *site
+	name       string
+	credential string // if not the run's own
+	index      int    // among the run's writers
+	site       *site
 
 	clause, offset int // an editor's cursor
 	word           string

@@ -21,7 +21,8 @@ func (r *run) timeRecovery(ctx context.Context, since time.Duration) {
 		route, home, method, body := routes[i/len(r.homes)], r.homes[i%len(r.homes)], http.MethodGet, ""
 		if route.name == "edit" {
 			base := r.docs[0].mirrors[home.index].newest.Load()
-			method, body = http.MethodPost, fmt.Sprintf(`{"id":%q,"base":%q,"patches":[{"at":%d,"insert":"."}]}`, r.reviewers.newID(), base.version, base.clauses[0].to)
+			_, id := r.reviewers.nextID()
+			method, body = http.MethodPost, fmt.Sprintf(`{"id":%q,"base":%q,"patches":[{"at":%d,"insert":"."}]}`, r.prefix+id, base.version, base.clauses[0].to)
 		}
 		err := until(ctx, 100*time.Millisecond, func() error {
 			_, err := r.request(ctx, method, r.docs[0].sender(home).url+"/v1/docs/"+r.Doc+route.path, body)

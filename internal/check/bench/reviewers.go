@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/client"
+	"quillmesh.dev/quillmesh/internal/identity/auth"
 	"quillmesh.dev/quillmesh/internal/prose"
 )
 
@@ -21,6 +22,7 @@ const (
 // reviewers work on the first document beside the load. Their pace does not follow the rate of edits.
 type reviewers struct {
 	run      *run
+	staff    [reviewerCount]identity
 	ids      atomic.Int64
 	changes  sync.Map // a *change for the ID of each suggestion and reformatting
 	comments sync.Map // the words of each comment that was acknowledged, by its ID
@@ -33,6 +35,14 @@ type visit struct {
 	doc  *document
 	home *site
 	due  time.Duration
+	who  identity
+}
+
+// hire gives the reviewers their identities, which every errand needs.
+func (rv *reviewers) hire() {
+	for i := range rv.staff {
+		rv.staff[i] = rv.run.newIdentity(rv.name(int64(i)), auth.Editor)
+	}
 }
 
 // start sends the reviewers on their errands until the load ends.
@@ -65,7 +75,7 @@ func (rv *reviewers) repeat(period time.Duration, scatter bool, do func(visit)) 
 			if sleep(r.loading, due-r.now()) != nil {
 				return
 			}
-			v := visit{author{Writer: prose.New(random.Uint64()), zipf: r.zipf}, rv, r.docs[0], r.homes[n%len(r.homes)], due}
+			v := visit{author{Writer: prose.New(random.Uint64()), zipf: r.zipf}, rv, r.docs[0], r.homes[n%len(r.homes)], due, rv.staff[n%reviewerCount]}
 			if r.pace.Load().rate > 0 {
 				r.load.Go(func() { do(v) })
 			}
@@ -73,9 +83,21 @@ func (rv *reviewers) repeat(period time.Duration, scatter bool, do func(visit)) 
 	})
 }
 
-func (rv *reviewers) newID() string {
+func (rv *reviewers) name(reviewer int64) string {
+	return fmt.Sprintf("%s-reviewer%d", rv.run.id, reviewer)
+}
+
+// nextID takes the reviewers in turn. The ID lacks the prefix that a credential demands.
+func (rv *reviewers) nextID() (reviewer int64, id string) {
 	n := rv.ids.Add(1)
-	return fmt.Sprintf("%s%s-reviewer%d:%d", rv.run.prefix, rv.run.id, n%reviewerCount, n/reviewerCount+1)
+	return n % reviewerCount, fmt.Sprintf("%s:%d", rv.name(n%reviewerCount), n/reviewerCount+1)
+}
+
+// newID also hands the rest of the visit to the reviewer whom the ID names.
+func (v *visit) newID() string {
+	reviewer, id := v.nextID()
+	v.who = v.staff[reviewer]
+	return v.who.prefix + id
 }
 
 func (v visit) mirror() *mirror {
@@ -93,6 +115,7 @@ func (v visit) words() (base *view, from, to int) {
 }
 
 func (v visit) ask(q question, into any) reply {
+	q.credential = v.who.credential
 	return v.run.timedAsk(v.due, v.doc, v.home, q, into)
 }
 

@@ -143,7 +143,7 @@ func fullReads(ctx context.Context, m *mirror) error {
 		}
 		defer c.Close()
 		for m.run.now() < end {
-			h, answer, err := c.exchange("GET /v1/docs/"+m.doc.name, nil)
+			h, answer, err := c.exchange("", "GET /v1/docs/"+m.doc.name, nil)
 			if err != nil {
 				return err
 			}
