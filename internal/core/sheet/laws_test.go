@@ -18,6 +18,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/sheet/sheettest"
+	"quillmesh.dev/quillmesh/internal/core/structure/grid"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/formats/docx"
@@ -107,8 +108,9 @@ func (w *world) redo(p *sheet.Plan, planned string) {
 	w.same("redone in groups", sheettest.Describe(again.Sheet), planned)
 }
 
-// judgeRewrite knows only the two sheets. An object that is not listed is on the same letter, and lines that the patches left alone are unchanged.
-func (w *world) judgeRewrite(before, after *sheet.Sheet, patches []text.Patch) {
+// judgeRewrite knows only the two sheets. An object that is not listed is on the same letter, and lines that the patches left alone are unchanged,
+// but for the listing of a row.
+func (w *world) judgeRewrite(before, after *sheet.Sheet, edit string, patches []text.Patch) {
 	for _, was := range before.AllObjects() {
 		is := after.Place(was.ID)
 		isSameLetter := was.State == sheet.Firm && before.Text(was.Char(), was.Char()+1) == after.Text(is.Char(), is.Char()+1)
@@ -120,9 +122,33 @@ func (w *world) judgeRewrite(before, after *sheet.Sheet, patches []text.Patch) {
 			continue
 		}
 		if is := after.ParagraphAt(end); after.Text(is.From, is.To) == before.Text(line.From, line.To) && line.From < line.To {
-			w.check("other lines stay", is.Mark == line.Mark, line.From, sheettest.Describe(after))
+			stays := is.Mark == line.Mark || isOnlyListed(before, after, line, is, vocab.InRow+edit, patches)
+			w.check("other lines stay", stays, line.From, sheettest.Describe(after))
 		}
 	}
+}
+
+// isOnlyListed allows what an edit does to list a row that it has touched. The row's lines get a doubt, and an ID if they lack one.
+// A later line that a race has left with the same ID gets a new one, so that it does not share the doubt.
+func isOnlyListed(before, after *sheet.Sheet, was, is sheet.Paragraph, doubt string, patches []text.Patch) bool {
+	hasDoubt := func(line sheet.Paragraph) bool { return line.Props().Get(vocab.DoubtKey) == doubt }
+	isInTouchedRow := slices.ContainsFunc(patches, func(p text.Patch) bool {
+		return slices.ContainsFunc(slices.Collect(before.Paragraphs(p.At, p.At+p.Delete)), func(touched sheet.Paragraph) bool {
+			return slices.ContainsFunc(vocab.PathOf(touched.Props()), func(c grid.Container) bool {
+				return c.Kind == grid.Row && slices.Contains(vocab.PathOf(was.Props()), c)
+			})
+		})
+	})
+	props := was.Props()
+	if isInTouchedRow && hasDoubt(is) {
+		props = props.With(vocab.DoubtKey, doubt)
+		if is.Mark == was.WithProps(props) || was.ID() == "" && is.Props() == props {
+			return true
+		}
+	}
+	lines := slices.Collect(after.Paragraphs(0, after.Len()))
+	isDouble := slices.ContainsFunc(lines, func(line sheet.Paragraph) bool { return line.From < is.From && line.Has(was.ID()) })
+	return is.Props() == props && isDouble && slices.ContainsFunc(lines, hasDoubt)
 }
 
 // ownEdits logs some edits that a new trail of the site takes for its own. It calls between before each.

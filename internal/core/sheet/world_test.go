@@ -181,7 +181,7 @@ func (w *world) redraft(p *sheet.Plan) *sheet.Plan {
 	}
 	w.say(p, "rewrite", patches)
 	rewrite.Apply(p, patches)
-	w.judgeRewrite(p.Base(), p.Sheet, patches)
+	w.judgeRewrite(p.Base(), p.Sheet, p.Edit(), patches)
 	if w.IntN(3) > 0 {
 		return p
 	}

@@ -75,7 +75,7 @@ func (t *seating) seatByRows(p *sheet.Plan) {
 		seated[i].row, seated[i].cell = place.row, place.cell
 	}
 	isExact := countAlike(seated, places) == len(places)
-	if !isExact && (areWhole || len(t.rowsInDoubt(true)) == 0 || slices.ContainsFunc(rowsOf(seated), t.isShifted)) {
+	if !isExact && (areWhole || len(t.rowsInDoubt(true)) == 0 || slices.ContainsFunc(rowsOf(seated), t.isShifted) || t.unseatsKeptLine(places)) {
 		return
 	}
 	for i, place := range places {
@@ -87,6 +87,17 @@ func (t *seating) seatByRows(p *sheet.Plan) {
 		}
 	}
 	t.now = seated
+}
+
+// unseatsKeptLine reports whether a line that is in its old cell with its old words would go to a cell that had other words.
+func (t *seating) unseatsKeptLine(places []seat) bool {
+	for i, x := range t.now {
+		isLike := func(old seat) bool { return hasSameWords(old, x) }
+		if x.words != "" && !hasSameCell(x, places[i]) && !isLike(places[i]) && slices.ContainsFunc(t.oldCells[x.cell], isLike) {
+			return true
+		}
+	}
+	return false
 }
 
 // mostSeatings bounds the search for rows. Beyond it they are listed.
