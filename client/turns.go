@@ -47,7 +47,7 @@ type Received struct {
 	// Warning says so in words, or gives another cause for doubt. Of a document's Turns, only the last reply has either.
 	Unmarked bool   `json:"unmarked"`
 	Warning  string `json:"warning"`
-	// SameText is true if our agreed text is now known to be that of their file. Only Receive sets it: later, ask for the Differences.
+	// SameText is true if our agreed text is now known to be that of their file. Only Receive sets it: later, ask HasSameText.
 	SameText bool `json:"-"`
 }
 
@@ -85,14 +85,13 @@ func (c *Client) Turns(ctx context.Context, doc string) (turns []Turn, err error
 	}
 }
 
-// Differences counts the places in which the agreed text differs from the other side's last file, which must have come.
-// If there are very many, it counts only the first.
-func (c *Client) Differences(ctx context.Context, doc string) (int, error) {
+// HasSameText reports whether the agreed text is known to be that of the other side's last file, which must have come.
+func (c *Client) HasSameText(ctx context.Context, doc string) (bool, error) {
 	var next struct {
-		Changes []struct{} `json:"changes"`
+		Same bool `json:"same_text"`
 	}
 	err := c.call(ctx, request{path: docPath(doc) + "/next-turn", method: http.MethodGet, query: url.Values{"force": {"true"}}}, &next)
-	return len(next.Changes), err
+	return next.Same, err
 }
 
 // WhichTurn gives the ID of the turn that a file answers, or "" if that cannot be told.

@@ -143,17 +143,17 @@ func sayIfAgreed(ctx context.Context, c *client.Client, doc string) {
 	if err == nil && len(turns) == 0 {
 		return
 	}
-	differences, hasReply := 0, slices.ContainsFunc(turns, func(turn client.Turn) bool { return len(turn.Replies) > 0 })
+	isSame, hasReply := false, slices.ContainsFunc(turns, func(turn client.Turn) bool { return len(turn.Replies) > 0 })
 	if hasReply && err == nil {
-		differences, err = c.Differences(ctx, doc)
+		isSame, err = c.HasSameText(ctx, doc)
 	}
 	switch {
 	case err != nil:
 		fmt.Fprintf(os.Stderr, "Warning: the text could not be compared with the other side's: %v\n", err)
 	case !hasReply:
 		fmt.Fprintln(os.Stderr, "Warning: the other side has not answered, so this text is not agreed.")
-	case differences > 0:
-		fmt.Fprintf(os.Stderr, "Warning: this text is not the same as the other side's last file, so it is not agreed. Places that differ: %d. To show them, run: quillmesh send %s FILE\n", differences, doc)
+	case !isSame:
+		fmt.Fprintf(os.Stderr, "Warning: this text is not the same as the other side's last file, so it is not agreed. To show them ours, run: quillmesh send %s FILE\n", doc)
 	default:
 		fmt.Fprintln(os.Stderr, "This text is the same as the other side's last file.")
 	}

@@ -43,7 +43,7 @@ func TestNegotiatingFromTheCommandLine(test *testing.T) {
 	t.check(err)
 	_, err = c.Accept(t.Context(), "ours", theirs.Items[0].ID)
 	t.check(err)
-	t.says("Our text is the same as theirs", "receive", "ours", "2.docx")
+	t.says("Our text is the same as theirs", "receive", "ours", "unmarked.docx", "--turn", "one")
 	t.says("This text is the same", "export", "ours", "final.docx", "--clean")
 
 	// Another deal's file is taken, but a person must say that it is right before its words go out.

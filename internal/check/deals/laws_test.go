@@ -112,6 +112,7 @@ func TestEachKindOfClashIsListedOrAvoided(t *testing.T) {
 		{"we comment on their move", "", []step{sends, moves(them, "Fees", "Audit", 0), rewords(them, "Fees", 0), receives, comments}},
 		{"we reword their move", "", []step{sends, moves(them, "Fees", "Audit", 0), receives, rewords(a, "Fees", 0)}},
 		{"both sides move", "", []step{sends, moves(a, "Fees", "Insurance", 0), moves(them, "Fees", "Storage", 0), receives}},
+		{"the ends of their move touch", "", []step{comments, sends, moves(them, "Fees", "Notices", 0), deletes(them, "Liability", 0), receives}},
 		{"their move hides a word", "", []step{sends, rewords(them, "Fees", 0).untracked(), moves(them, "Fees", "Audit", 0), receives}},
 	} {
 		t.Run(story.name, func(t *testing.T) {
@@ -180,5 +181,45 @@ func TestAGuardedRewriteThatOnlyAddsKeepsAComment(t *testing.T) {
 	d.post("replace", object{"mode": "if_unchanged", "old": "Fees", "new": "Fees and costs"})
 	if c := decoded[struct{ Comments []client.Comment }](d, d.must(0, "GET /comments?fresh=true", nil)).Comments[0]; c.From != 0 || c.To != len("Fees") {
 		t.Fatalf("%+v", c)
+	}
+}
+
+func TestDigitsThatRaceAreListedThoughTheirLineWasSplit(t *testing.T) {
+	d := begin(t, start(t), script{})
+	first := d.seen[0]
+	at := strings.Index(first.Text, firstValues[figureSlot])
+	d.post("edits", object{"author": "editor-1", "patches": []object{{"at": len("Fees. "), "insert": "\n"}}})
+	d.post("edits", object{"author": "editor-1", "patches": []object{{"at": at + 1, "delete": 1, "insert": "2"}}})
+	d.must(1, "POST /edits", object{"id": "editor-2:1", "base": first.Version, "patches": []object{{"at": at + 2, "delete": 2, "insert": "75"}}})
+	if items := d.toCheck(); len(items) != 1 || items[0].Reason != "mixed_figure" {
+		t.Fatalf("%+v", items)
+	}
+}
+
+func TestAnAuthorsDeletionThatTheirOwnMoveUndoesIsListed(t *testing.T) {
+	cluster := start(t)
+	for _, movesFirst := range []bool{true, false} {
+		d := begin(t, cluster, script{})
+		first, move := d.seen[0], moves("editor-1", "Liability", "Storage", 9).inNewTab()
+		if movesFirst {
+			d.play(move)
+		}
+		patch := object{"at": strings.Index(first.Text, "never "), "delete": len("never ")}
+		d.must(0, "POST /edits", object{"id": "editor-1:1", "author": "editor-1", "base": first.Version, "patches": []object{patch}})
+		if !movesFirst {
+			d.play(step{do: settle}, move)
+		}
+		if items := d.toCheck(); len(items) == 0 || items[0].Reason != "raced_move" {
+			t.Errorf("%+v", items)
+		}
+	}
+}
+
+func TestAReplyThatGaveANoticeIsNoAgreement(t *testing.T) {
+	d := begin(t, start(t), script{})
+	d.play(step{do: send})
+	d.must(0, "POST /turns/"+d.turn+"/reply?id=reply:1", withBody(d.sentFile, strings.Replace(bodyOf(d.theirs), "<w:pPr>", "<w:pPr><w:pageBreakBefore/>", 1)))
+	if next := d.must(0, "GET /next-turn", nil); !strings.Contains(next.Body, `"same_text":false`) || !strings.Contains(next.Body, `"changes":[]`) {
+		t.Fatal(next)
 	}
 }

@@ -1,5 +1,5 @@
 // Package figure says where a figure begins and ends. A figure is one word: two authors who each change a part of 1,500,000
-// leave a sum that neither meant. Comparisons, guards and the list To check all ask here.
+// leave a sum that neither meant. So it is with a date or a time in digits. Comparisons, guards and the list To check all ask here.
 package figure
 
 import (
@@ -12,7 +12,7 @@ import (
 const Longest = 40
 
 const (
-	separators = ",.'\u2019\u00a0\u2009\u202f\u066b\u066c\uff0c\uff0e"
+	separators = " ,.'/-:\u2011\u2019\u00a0\u2009\u202f\u066b\u066c\uff0c\uff0e"
 	numerals   = "〇零一二三四五六七八九十百千万萬億亿兆"
 )
 
@@ -22,6 +22,9 @@ func isDigit(r rune) bool {
 
 func isSeparator(r rune) bool { return strings.ContainsRune(separators, r) }
 
+// isGroup reports whether some words begin with just three digits. Only before those does a plain space lie within a figure.
+func isGroup(words string) bool { return len(words)-len(strings.TrimLeft(words, "0123456789")) == 3 }
+
 // Next gives the bytes at the start of after by which a figure at the end of before goes on: a digit, or a separator and a digit.
 func Next(before, after string) int {
 	if last, _ := utf8.DecodeLastRuneInString(before); !isDigit(last) {
@@ -29,7 +32,7 @@ func Next(before, after string) int {
 	}
 	r, size := utf8.DecodeRuneInString(after)
 	skipped := 0
-	if isSeparator(r) {
+	if isSeparator(r) && (r != ' ' || isGroup(after[size:])) {
 		skipped = size
 		r, size = utf8.DecodeRuneInString(after[skipped:])
 	}
@@ -87,9 +90,9 @@ func CutIn(read func(from, to int) string, from, to int, inserted string) (head,
 	if !strings.ContainsFunc(read(max(0, from-near), from)+read(to, to+near), isDigit) {
 		return "", ""
 	}
-	deleted := read(from, min(to, from+2*near))
-	if to-from > 2*near {
-		deleted += " " + read(to-near, to)
+	deleted := read(from, min(to, from+2*Longest))
+	if to-from > 2*Longest {
+		deleted += "\n" + read(to-Longest, to)
 	}
 	return Cut(read(max(0, from-Longest), from), deleted, inserted, read(to, to+Longest))
 }

@@ -18,6 +18,9 @@ func TestAChangeCutsOnlyTheFiguresThatGoOnBeyondIt(t *testing.T) {
 		"USD |1,500|2,500| in all":       "|",
 		"clauses 1, |2|3|, 4":            "|",
 		"within 30|| business| days":     "|",
+		"by 15/|03|06|/2027.":            "15/|/2027",
+		"EUR |1|2| 500 000 net":          "| 500 000",
+		"clause |1|2| 30 days":           "|",
 		"in 2027.|| 5 more|":             "|",
 	} {
 		parts := strings.Split(change, "|")

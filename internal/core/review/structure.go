@@ -2,6 +2,7 @@ package review
 
 import (
 	"slices"
+	"strings"
 	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/core/sheet"
@@ -51,7 +52,7 @@ func (s *Suggestion) Plan(base *sheet.Sheet, key uint64) *sheet.Plan {
 			g.Tracked.Accept(p, g.replaced().From, g.replaced().To)
 		}
 		clash.NoteAccepted(p, s.ID, s.Guards[0].replaced().From)
-		if len(s.Guards) > 1 {
+		if len(s.Guards) > 1 || s.IsFromReply() && strings.Contains(s.Guards[0].Words, "\n") { // The two ends of a move may touch.
 			for _, m := range rewrite.MovesIn(p) {
 				rewrite.CarryComments(p, m)
 				clash.NoteCopied(p, m.Was.From, m.Is.From)

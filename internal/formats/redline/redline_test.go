@@ -205,7 +205,7 @@ func workedOver(seed uint64, clauses int) (old, new string) {
 	return before.String(), after.String()
 }
 
-// What CompareInSteps gives becomes an edit, and should not depend on the node that is asked. The checksum is that of release 0.3.
+// What CompareInSteps gives becomes an edit, and should not depend on the node that is asked. The checksum is that of release 0.5, in which a figure became one word.
 func TestChangesAreThoseOfEarlierReleases(t *testing.T) {
 	sum := sha256.New()
 	for seed := range uint64(40) {
@@ -214,7 +214,7 @@ func TestChangesAreThoseOfEarlierReleases(t *testing.T) {
 			fmt.Fprintln(sum, CompareInSteps(old, new[:len(new)/int(1+seed%3)], steps))
 		}
 	}
-	if got := fmt.Sprintf("%x", sum.Sum(nil)[:8]); got != "a277f9937817b331" {
+	if got := fmt.Sprintf("%x", sum.Sum(nil)[:8]); got != "8a475705476f8857" {
 		t.Errorf("the changes have the checksum %s", got)
 	}
 }

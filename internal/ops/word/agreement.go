@@ -11,9 +11,9 @@ type Agreement struct {
 	SameText *bool `json:"same_text,omitzero" jsonschema:"our agreed text is now that of their last file; absent if no reply has come, or if that could not be found out"`
 }
 
-// agreementOf is given the turn that would be tracked against their last file. That marks every difference, whether ours or theirs.
-func agreementOf(next docx.TurnPreview) Agreement {
-	return Agreement{new(len(next.Changes) == 0)}
+// agreementOf is given the turn that would be tracked against their last file. That marks every difference, whether ours or theirs, but for those that gave notices.
+func agreementOf(next docx.TurnPreview, lastReply step) Agreement {
+	return Agreement{new(len(next.Changes) == 0 && !lastReply.HasNotices)}
 }
 
 // agreementAfter is for a reply that has been recorded, so a failure only leaves the question open.

@@ -43,6 +43,7 @@ type step struct {
 	Counts       docx.ReplyCounts `json:",omitzero"`
 	IsUnmarked   bool             `json:",omitzero"`
 	HasUntracked bool             `json:",omitzero"`
+	HasNotices   bool             `json:",omitzero"`
 	IsOurFile    bool             `json:",omitzero"` // a turn gave the very same
 }
 

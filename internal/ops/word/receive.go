@@ -48,7 +48,7 @@ func (o *Ops) receiveHere(ctx context.Context, q Receiving) (Received, error) {
 		isRepeat := last.Request == wanted.Request
 		_, s.IsOurFile = s.earlier.turnWithFile(hashOf(q.File))
 		if isRepeat && !q.Replace {
-			s.file, s.IsUnmarked, s.HasUntracked = q.File, last.IsUnmarked, last.caution().Unmarked
+			s.file, s.IsUnmarked, s.HasUntracked, s.HasNotices = q.File, last.IsUnmarked, last.caution().Unmarked, last.HasNotices
 			s.version.EmitAside(s.plan, &s.body)
 			return nil
 		}
@@ -87,7 +87,7 @@ func (o *Ops) receiveHere(ctx context.Context, q Receiving) (Received, error) {
 			err = s.earlier.checkReplaces(wanted, received.Unanswered)
 		}
 		s.file, s.Counts, s.Names, s.body.Pins, s.body.Unpins = q.File, received.ReplyCounts, received.Names, received.Pins, received.Unpins
-		s.IsUnmarked, s.HasUntracked = received.IsUnmarked, received.HasUntracked
+		s.IsUnmarked, s.HasUntracked, s.HasNotices = received.IsUnmarked, received.HasUntracked, received.HasNotices
 		s.version.EmitAside(s.plan, &s.body)
 		return err
 	})

@@ -140,7 +140,7 @@ func (o *Ops) nextFileHere(ctx context.Context, q Sending) (file WordFile, err e
 		lastReply, hasReply := s.earlier.last(step.isReply)
 		file.Bytes, file.Preview = s.file, Preview{TurnPreview: s.preview, Caution: lastReply.caution()}
 		if hasReply && err == nil {
-			file.Preview.Agreement = agreementOf(s.preview)
+			file.Preview.Agreement = agreementOf(s.preview, lastReply)
 		}
 		return err
 	})

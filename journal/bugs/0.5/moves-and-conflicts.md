@@ -6,7 +6,7 @@ A conflict with a move offered wordings for one end of it. Words that were copie
 
 **Cause.** A conflict, a comment's cover and a revert's trail all follow characters, and a move makes new ones.
 
-**Fix.** `core/structure/clash`: see [the decision](../../decisions/clashes.md). A revert and a restore also carry a moved clause's comments.
+**Fix.** `core/structure/clash`: see [the decision](../../decisions/clashes.md). A check of the fix found that one author's deletion of words was still undone by their own stale move, which is now listed too. A revert and a restore also carry a moved clause's comments.
 
 **Tests.** `check/deals`: the four laws on drawn deals, and a story for each reason.
 

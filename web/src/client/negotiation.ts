@@ -52,7 +52,7 @@ export class Negotiation {
   }
 
   /** Compares the agreed text with their last file, which must have come. */
-  compare(signal?: AbortSignal): Promise<TurnPreview> {
+  compare(signal?: AbortSignal): Promise<TurnPreview & Pick<Received, "same_text">> {
     return this.client.call(`${docPath(this.doc)}/next-turn`, { query: { force: true } }, signal);
   }
 

@@ -192,7 +192,9 @@ async function agreementOn(client: Client, doc: string): Promise<{ doubt?: strin
   if (turns.every(({ replies }) => replies.length === 0)) return { doubt: "The other side has not answered, so this text is not agreed." };
   const compared = await negotiation.compare(signal).catch(() => undefined);
   if (!compared) return { doubt: "This text could not be compared with the other side's last file." };
-  if (compared.changes.length === 0) return {};
+  if (compared.same_text) return {};
+  if (compared.changes.length === 0)
+    return { doubt: "The other side's last file may have changes that cannot be taken over here, so this text is not agreed." };
   return {
     doubt:
       `This text differs from the other side's last file in ${plural(compared.changes.length, "place")}, so it is not agreed. ` +

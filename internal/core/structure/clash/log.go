@@ -20,6 +20,7 @@ const (
 	commented kind = 'k'
 	retyped   kind = 'f' // a part of a figure
 	became    kind = 'b' // another, when a file's move was accepted
+	continues kind = 'p' // another, since a split or a join
 )
 
 // An entry is a kind and a short name of its edit. A subject may follow: a short name of the figure as it read before, or of the author of a move or a cut, or the ID of the other paragraph.

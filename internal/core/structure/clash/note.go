@@ -3,6 +3,7 @@ package clash
 import (
 	"slices"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/core/figure"
@@ -58,14 +59,21 @@ func Note(p *sheet.Plan, e *text.Edit, strength text.Strength) (hasNoted bool) {
 	note := func(id sheet.ID, e entry) {
 		if id != "" {
 			record(p, id, e)
-			if hasNoted = true; e.kind() != retyped {
+			if hasNoted = true; e.kind() == moved || e.kind() == cut {
 				p.SetValue(takerPrefix+string(author), shortName(p.Edit()))
 			}
 		}
 	}
+	shift := 0
 	for _, patch := range patches {
 		for _, at := range cutFigures(p.Base(), patch) {
-			note(p.Base().ParagraphAt(at).ID(), newEntry(retyped, p.Edit())+entry(shortName(figureAt(p.Base(), at))))
+			for _, id := range forebearsOf(p.Base(), p.Base().ParagraphAt(at).ID()) {
+				note(id, newEntry(retyped, p.Edit())+entry(shortName(figureAt(p.Base(), at))))
+			}
+		}
+		shift += utf8.RuneCountInString(patch.Insert) - patch.Delete
+		if was, is := handedOn(p, patch, shift); was != is {
+			note(is, newEntry(continues, p.Edit())+entry(was))
 		}
 	}
 	lines, deletedBy := changedLines(p, patches), map[sheet.ID]int{}
@@ -125,6 +133,33 @@ func ListStranded(p *sheet.Plan, line sheet.Paragraph, at int) {
 		below = p.ParagraphAt(below.To + 1)
 	}
 	List(p, p.Sheet, below, RacedMove)
+}
+
+// handedOn is for a patch that splits a line or joins two. It gives the IDs that the words behind it had and have, if those have a digit.
+func handedOn(p *sheet.Plan, patch text.Patch, shift int) (was, is sheet.ID) {
+	base, end := p.Base(), patch.At+patch.Delete
+	if !strings.Contains(patch.Insert, "\n") && (patch.Delete == 0 || !strings.Contains(base.Text(patch.At, end), "\n")) {
+		return "", ""
+	}
+	line := base.ParagraphAt(end)
+	if line.ID() == "" || !strings.ContainsFunc(base.Text(end, line.To), unicode.IsDigit) {
+		return "", ""
+	}
+	return line.ID(), p.ParagraphAt(end + shift).ID()
+}
+
+// forebearsOf names a paragraph, and the last few in which its figures lay. An edit that has not seen a split or a join logs them there.
+func forebearsOf(s *sheet.Sheet, id sheet.ID) []sheet.ID {
+	const most = 6
+	ids := []sheet.ID{id}
+	for i := 0; i < len(ids); i++ {
+		for _, e := range logOf(s, ids[i]) {
+			if earlier := sheet.ID(e.subject()); e.kind() == continues && len(ids) < most && !slices.Contains(ids, earlier) {
+				ids = append(ids, earlier)
+			}
+		}
+	}
+	return ids
 }
 
 // cutFigures gives an offset in each figure of the base that a patch leaves some of.

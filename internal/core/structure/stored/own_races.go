@@ -1,6 +1,7 @@
 package stored
 
 import (
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -21,8 +22,8 @@ func (v *Version) listOwnRaces(p *sheet.Plan, e *text.Edit) (hasListed bool) {
 	}
 	shift, mayHaveTaken := 0, clash.HasTakenAny(e.Author, p.Base(), newest)
 	isStranded := func(patch text.Patch) bool {
-		if patch.Insert == "" {
-			return v.hasTypedWithin(e.Author, patch)
+		if v.missesChanges(e, patch) {
+			return true
 		} else if !mayHaveTaken {
 			return false
 		}
@@ -51,13 +52,16 @@ func (v *Version) newest() *sheet.Sheet {
 	return nil
 }
 
-// hasTypedWithin reports whether a patch that only deletes has the end of a line, and its author has since put words among those characters.
-func (v *Version) hasTypedWithin(author text.Author, patch text.Patch) bool {
-	if patch.Delete < 2 || !strings.Contains(v.sheet.Text(patch.At, patch.At+patch.Delete), "\n") {
+// missesChanges is for a patch that only deletes, with the end of a line. It reports whether the edit's author has since typed among those characters.
+// A deleted character does not name its author, so if the edit may move the line, anybody's deletion in it counts too.
+func (v *Version) missesChanges(e *text.Edit, patch text.Patch) bool {
+	if patch.Insert != "" || patch.Delete < 2 || !strings.Contains(v.sheet.Text(patch.At, patch.At+patch.Delete), "\n") {
 		return false
 	}
+	changesWithin := v.frozen.ChangesWithin
 	if v.live != nil {
-		return v.live.HasTypedWithin(text.LoginOf(author.Name), v.at, patch.At, patch.At+patch.Delete)
+		changesWithin = v.live.ChangesWithin
 	}
-	return v.frozen.HasTypedWithin(text.LoginOf(author.Name), v.at, patch.At, patch.At+patch.Delete)
+	hasTyped, hasLostSome := changesWithin(text.LoginOf(e.Author.Name), v.at, patch.At, patch.At+patch.Delete)
+	return hasTyped || hasLostSome && slices.ContainsFunc(e.Patches, func(other text.Patch) bool { return strings.Contains(other.Insert, "\n") })
 }

@@ -52,6 +52,7 @@ type Received struct {
 	Names        []string // theirs
 	IsUnmarked   bool
 	HasUntracked bool // even if an earlier answer to the turn had the same
+	HasNotices   bool // their file differs in something that cannot be taken over
 	// Unanswered describes the undecided changes that it closes, though they may not have withdrawn them.
 	Unanswered []string
 }
@@ -377,6 +378,7 @@ func (r *receiver) newSuggestion(by *wordfile.Revision, tie string) *review.Sugg
 // suggestOutdated records a change that cannot be accepted, at an offset of the text. Its guard has words, and no range that could come to hold them.
 func (r *receiver) suggestOutdated(by *wordfile.Revision, at int, old, new, reason string) *review.Suggestion {
 	s := r.newSuggestion(by, "")
+	r.HasNotices = r.HasNotices || old+new == ""
 	g := changeWithWords((&reading.Change{Range: review.Range{From: at, To: at + len([]rune(old))}, Words: old}), new).Guard()
 	g.To, g.Words = at, cmp.Or(old, " ")
 	s.Reason, s.Guards = reason, []review.Guard{g}
