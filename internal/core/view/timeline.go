@@ -36,7 +36,7 @@ type Fork struct {
 	Base Ballot      // the last view of that timeline which this history descends from
 	Kept mesh.Vector // how much of that view's logs it carried on
 
-	IsBranch bool // the next timeline is: see branches.go. An earlier build drops this.
+	IsBranch bool // the next timeline is: see branches.go.
 }
 
 // maxForks bounds a view's size, even if two sites restart together for ever.
@@ -168,7 +168,7 @@ func (m *Machine) Abandons(next *View) bool {
 }
 
 func (m *Machine) dropsCommitted(next *View) bool {
-	return next.leapsOver(m.current.Ballot) || !m.current.sharedWith(next).Includes(m.mayBeCommitted(next))
+	return next.leapsOver(m.current.Ballot) || m.mayLackLeapOver(next) || !m.current.sharedWith(next).Includes(m.mayBeCommitted(next))
 }
 
 // OnlyErasedAhead reports whether all that keeps this replica out of the later view is an erasure which that may have undone.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -68,6 +69,9 @@ func (s *server) serveAudited(as action, c *call, serve func(*call) error) error
 	}
 	err := serve(c)
 	switch recorded := c.announce == nil; {
+	case err == nil && recorded && c.isRepeat: // Otherwise the log's last word on a setting could be one that has been replaced.
+		c.detail = strings.TrimSpace(string(as)+" "+c.detail) + ": a repeat of an earlier request, and no new change"
+		_ = s.audit.SaveAnywhere(c.record(outcomeAction), essentialWait)
 	case err == nil && !(c.reads && c.out.lapse != nil):
 		c.announceOnce()
 	case c.reads || c.needs.open():
@@ -185,7 +189,7 @@ var auditParameters = []parameter{
 	{"after", "string", "the next of the last line that was read"},
 	{"limit", "integer", "at most so many lines; all if absent"},
 	{"who", "string", "only this name's"},
-	{"doc", "string", "only about this document"},
+	{"doc", "string", "only about this document, with the searches that showed it"},
 	{"action", "string", "only this action"},
 	endMarkParameter,
 }
@@ -225,11 +229,14 @@ func (s *server) readAudit(c *call) error {
 		return err
 	}
 	wanted := func(key, value string) bool { return !q.Has(key) || q.Get(key) == value }
+	isAboutDoc := func(r audit.Record) bool {
+		return wanted("doc", r.Doc) || r.Action == string(searches) && slices.Contains(strings.Fields(r.Detail), q.Get("doc"))
+	}
 	return c.download("the audit log", string(ledgerMedia), func(to io.Writer) error {
 		out := bufio.NewWriterSize(to, textPiece)
 		for len(lines) > 0 && limit > 0 && !c.lapsed() && c.r.Context().Err() == nil {
 			for _, line := range lines {
-				if limit > 0 && (!q.Has("who") || strings.EqualFold(q.Get("who"), line.Who)) && wanted("doc", line.Doc) && wanted("action", line.Action) {
+				if limit > 0 && (!q.Has("who") || strings.EqualFold(q.Get("who"), line.Who)) && isAboutDoc(line.Record) && wanted("action", line.Action) {
 					limit--
 					json.MarshalWrite(out, line)
 					out.WriteByte('\n')

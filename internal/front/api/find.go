@@ -2,6 +2,7 @@ package api
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/ops/search"
@@ -21,6 +22,9 @@ var findParameters = append(slices.Clone(listParameters),
 // hitBytes is about the most that a hit takes in memory.
 const hitBytes = 4096
 
+// searches is the audit log's action. Its detail has the documents of which it showed some words, with spaces between them.
+const searches action = "search"
+
 func (s *server) find(c *call) error {
 	q := c.query()
 	query := search.Query{Scope: c.scopeOf(q.matter(), q.Get("after"), q.pageSize()), Words: q.Get("q")}
@@ -34,6 +38,11 @@ func (s *server) find(c *call) error {
 	if err != nil {
 		return err
 	}
+	var shown []string
+	for _, hit := range hits.List {
+		shown = append(shown, hit.Doc)
+	}
+	c.detail = strings.Join(shown, " ")
 	stale := c.stale() // This waits for the audit record, and a wall may come meanwhile.
 	return c.reply(findAnswer{slices.DeleteFunc(hits.List, func(h search.Hit) bool { return !c.who.sees(h.Doc) }), hits.Next, hits.Partial || c.isLongStale(), stale})
 }

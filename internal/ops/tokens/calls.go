@@ -23,6 +23,7 @@ type ModelCall struct {
 	Model      string
 	OnBehalfOf string // as pool.Details.For
 	Counts     Counts // of its report, if the provider gave a usage
+	Unpriced   bool   `json:",omitempty"` // of its report: see pool.Request
 }
 
 // Counts are a model call's tokens, by kind.
@@ -60,12 +61,12 @@ func (o *Ops) ReportCall(ctx context.Context, call ModelCall, tokens int64, last
 func (o *Ops) callStepHere(ctx context.Context, step callStep) (reservation string, err error) {
 	request := pool.Request{
 		Kind: step.Kind, Tokens: step.Tokens, TTL: step.For, Hold: step.Doc + "\n" + step.Owner + "\n" + step.ID,
-		Holder: step.Holder, Spender: pool.SpenderOf(step.Doc, step.Holder.Name), Model: step.Model,
+		Holder: step.Holder, Spender: o.spenderIn(step.Doc, step.Holder), Model: step.Model,
 	}
 	if step.Kind == pool.Owe {
 		request.For = step.OnBehalfOf
 	} else if step.Kind == pool.ReportUsage {
-		request.Counts = step.Counts
+		request.Counts, request.Unpriced = step.Counts, step.Unpriced
 	}
 	if step.Kind != pool.Owe {
 		_, err := o.node.Ask(ctx, mesh.ShardOf(step.Doc), &replica.PoolRequest{Request: request})
