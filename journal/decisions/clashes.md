@@ -14,7 +14,7 @@
 
 **The log** is a register with a paragraph's last six moves, cuts, comments and partly changed figures. Rival values show a race with no comparison of texts, and the entries that only one side has say what raced. A settlement asks the logs whether a rival was a move, and a revert asks whether a line that others deleted has moved. Words from an open conflict are marked in their slice with a key that is lifted as a suggestion's pins are, so an older build drops it too. No format changes: an older build ignores the registers, and lists nothing.
 
-**Numbers.** With the same generator: 102 of 1,000 before; 6 with the logs and one suggestion for their move; 1 of 1,500 with the check of one author's own races; then none. About one deal in ten ends with an item, against one in a hundred. Four in five of those deals are drawn to race, and those in which nothing races list nothing.
+**Numbers.** With the same generator: 102 of 1,000 before; 6 with the logs and one suggestion for their move; 1 of 1,500 with the check of one author's own races; then 2 of 5,000, a revert within a figure and a move whose ends touch; then none of 5,000, of which 506 end with an item. About one deal in ten ends with an item, against one in a hundred. Four in five of those deals are drawn to race, and those in which nothing races list nothing.
 
 Our own generator also draws pastes, retyped moves and second turns. It broke a law in 8 of 600 deals, all with a second reply that built on pending changes. Those are now joined or tied.
 
