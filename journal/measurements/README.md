@@ -92,3 +92,7 @@ Each is a record of one build. The fixes that it led to stand, but its figures a
 - [The last waits](check-of-the-last-waits.md): a text that waited to be warmed and overwrote later edits, and ledgers that differed only by the probes.
 - [Early texts](check-of-early-texts.md): nothing lost, an oracle that panicked, and a 500 from a damaged chunk.
 - [Counts and queues](check-of-counts-and-queues.md): no wrong answer, and a wrong sieve that `verify` cannot see.
+
+## The fixes of 0.5
+
+- [The independent checks of 0.5](checks-of-0.5.md): what each tried and found, what held, its leads, and the steps for each open find.

@@ -40,3 +40,11 @@ func TestANoteIsListedIfItsSentenceChangesPlacesWithOneThatEndsAlike(t *testing.
 	s.replace(0, repay+middle+pay, pay+middle+repay)
 	s.settle(read.Moved, "Or ninety.", op{Op: "confirm"})
 }
+
+func TestBugARewriteOfAnItalicNameMakesTheWordsAfterItItalic(t *testing.T) {
+	known.Bug(t, "italic-rewrite-1", `italic\|Brown may`)
+	s := begin(t, "In Smith shall apply here.\n")
+	s.do(0, "Smith", op{Op: "format", Set: look{"italic": true}})
+	s.replace(0, "In Smith shall apply here.", "In Brown may govern here.")
+	s.want("In Brown may govern here.") // Most of the words that were replaced were upright.
+}

@@ -189,3 +189,17 @@ func TestBugOnePatchThatCutsAndTypesIsTakenForAReplacement(t *testing.T) {
 		t.Error("the paste lacks the formatting, and is not listed")
 	}
 }
+
+func TestBugACutAmongManyDeletionsLosesAWideFormattingWhenItIsPasted(t *testing.T) {
+	known.Bug(t, "RACES-4", "is not listed")
+	const lines, cut = 150, "the fee "
+	r, base := startBusy(lines, false)
+	r.plain(0, r.Docs[0].Version(), text.Patch{At: strings.Index(r.Text(0), cut), Delete: len(cut)})
+	r.races = [mesh.Sites][]document.Race{}
+	r.embolden(0, base, 0, (lines-1)*len(dueLine))
+	r.listAll(0)
+	r.plain(0, r.Docs[0].Version(), text.Patch{At: r.Sheet(0).Len(), Insert: cut})
+	if r.listAll(0); len(r.listed(0)) == 0 {
+		t.Error("the paste lacks the formatting, and is not listed")
+	}
+}
