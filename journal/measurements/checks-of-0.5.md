@@ -193,7 +193,7 @@ All four were mended afterwards, and the mends have had no check of their own.
 
 ## Backups, at 9138ccdb
 
-Each find showed in 2 of 2 runs. The [index of bugs](../bugs/0.5/README.md) and the known issues say what has become of them.
+Each find showed in 2 of 2 runs. The known issues list those that are still open.
 
 1. **Rights that an override gave up came back with a restore,** as in 0.4. Cut c off. At a and b, share a document, lift a wall and add someone to a restricted matter. Destroy both, and override at c with a new b. Before a is replaced, lose all and restore. All three people read, and `reopen` does not warn. `Own` has no eras, so `keepToOneHistory` kept a's policy.
 2. **The age was current while no site restored.** Ship with 0.4, upgrade cleanly, and run `finish-upgrade 14`. Delete one shard's pieces of rows in all three runs. A clean restart goes on with 0.4's bases, whose `Pieces` and `Last` are 0, so `findPieces` wanted nothing.
@@ -204,3 +204,21 @@ Each find showed in 2 of 2 runs. The [index of bugs](../bugs/0.5/README.md) and 
 **The changed tests.** `law_test.go` no longer demands that a missing last end is named. Three assertions went from `Age` to `lag`, and so no longer bind the exported age. The others were as strict, or follow the new rule.
 
 **Leads.** By reading, with `--at` between an erasure and the override that undid it, only the site that lacked the erasure asks, and `keep` there probably loses to the others' tombstones. Not tried: buckets, clocks, drills, and overrides that were made under 0.4.
+
+## Rights and caps, at 143df6cd
+
+No find needs a fault. 0.4 has none of them, except that leaving `restricted` out always lifted a restriction there. The known issues list those that are still open.
+
+| find | steps, and what showed | cause |
+| --- | --- | --- |
+| R1 | Race a removal of Eve with a change of the matter's title, and read the matter meanwhile. After the removal's 200, put back what was read, under its ETag. Eve reads again. 4 of 4, and 2 of 4 with fresh reads. | `Changes.Digest` in `identity/latest` has only the tags, so a tentative record that has given way counts like its final one. Caps, prices and filings should be the same. |
+| R2 | Race a restriction with two changes of the title. The restriction gets 200, and the matter stays open. 27 of 50. | `checkWidening` did not see a record that had given way, though the request replaces it. |
+| R3 | Amid an upgrade, pause `agent:Drafter` at a new node. Both sites of 0.4 still take its edits. | `AgentsCap` and `Caps.Spelling` folded the case with no gate of the format. |
+| R4 | After `finish-upgrade`, `Beta` spends under a new cap as if it had spent nothing that day. With 0.4's caps on both `gamma` and `Gamma`, a pause binds only one. A stored team with `ann` and `Ann` takes the lower role, and the command cannot change it. | 0.4 kept those spellings apart. |
+| R6 | As a reader of `*`, ask for the spend by document with `model=` and a made-up `after`. Whether that gets 403 spells out a restricted document's name. | `errFiltersHidden` in `ops/tokens/spend.go` depended on the cursor. |
+
+**What held.** Refiled holds were exact under caps and budgets, also with six racing. Six settings could be read and put back. 16 of 0.4's commands worked, but for lifting a restriction. Three administrators made 128 confirmed changes under 13 faults.
+
+**The changed tests** that it called weaker: `one_name_test.go` never checks that somebody else is still refused. `unknown_fields_test.go` does not check that a 400 left the setting alone. The policy's `setAcme` always lifts a restriction, and the model of `latest` makes no tentative record. No test has a void final record. Stored IDs with steps of dots are tested only in the long run. `releases_test.go` exempts `after` for every route.
+
+**Leads,** by reading. With several nodes at a site, two changes in a row that were given up may leave a tentative record deeper than a later final one, so that both bind. A member such as `Ann (external)` now means the login `external`. Not tried: the clients behind one address, restores and revocations.

@@ -119,5 +119,6 @@ These come from the checks of 51d006aa, and were not run again unless they have 
 - One plain contract at 2,000 edits a second, with reviewers and a site's return, once took nodes of 256 MB to 386 MB.
 - One read of history after a flood cost 80 to 190 MB for a quarter of an hour, since `kept.askedAt` never expires.
 - A blank node gives a final 409 where 503 is due (`node/policy/offer.go`). A damaged chunk gives one 500 for the list of conflicts.
+- Five of 3,100 drawn chains with a disk that an override had left out lost an answer or stopped a site. Their seeds were not kept.
 - Whoever can write to the backups' store can forge a run, since pieces are not signed.
 - Two authors who add "not" on the two sides of one space get "is not not", with no conflict.
