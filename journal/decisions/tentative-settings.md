@@ -9,7 +9,7 @@ Matters, filings, caps and prices are records in the policy list, which has no o
 - if it has only a first record, a later change is at least as deep, and is final, so it wins;
 - if it has a second, its first was confirmed, so a later change saw its tag, and replaces both.
 
-A record that has given way still stands, and counts in the ETag, so that the next change replaces its second record too. A late copy of its request gets 412.
+A record that has given way still stands, and counts in the ETag, so that the next change replaces its second record too. A late copy of its request gets 412. It counts differently in the ETag from a record that binds, and a restriction in it is not lifted unasked.
 
 | option | why not |
 | --- | --- |
@@ -18,6 +18,6 @@ A record that has given way still stands, and counts in the ETag, so that the ne
 | Announce the tag first, and let every later change replace what is announced | It replaces a change that is still under way, which then gets 200 and does not bind. |
 | The latest by the clock wins | A race could then lift a restriction. |
 
-**What is left.** A request that the network held back can still race with a later one, if both are under way at once and the node cannot tell that its client has gone. That is listed as a conflict.
+**What is left.** A request that the network held back can still race with a later one, if both are under way at once and the node cannot tell that its client has gone. That is listed as a conflict. And [a read and a write that both fall between a change's two records](../bugs/0.5/given-way.md) can undo that change.
 
 **Cost.** One more round trip, and two records for each change. While a site's disk is slow, each of the two may wait 1.5 s for it.

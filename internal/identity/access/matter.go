@@ -89,6 +89,20 @@ func (m TeamMember) subject() subject {
 	return subject{m.Group, true}
 }
 
+// WithEachMemberOnce is for a team from release 0.4, which may have a login in two spellings. That person has the higher role.
+func (m Matter) WithEachMemberOnce() Matter {
+	team, places := m.Team[:0:0], map[subject]int{}
+	for _, member := range m.Team {
+		if i, isListed := places[member.subject()]; !isListed {
+			places[member.subject()], team = len(team), append(team, member)
+		} else if levelOf(member.Role) > levelOf(team[i].Role) {
+			team[i] = member
+		}
+	}
+	m.Team = team
+	return m
+}
+
 // Equal compares everything.
 func (m Matter) Equal(other Matter) bool {
 	return m.Title == other.Title && m.Client == other.Client && m.Restricted == other.Restricted &&

@@ -64,10 +64,10 @@ func (t terms) seat(i int) seat {
 	return seat(binary.BigEndian.Uint64([]byte(t[at : at+seatBytes])))
 }
 
-// levelOf takes no notice of the level that the seat has.
+// levelOf takes no notice of the level that the seat has. A login that release 0.4 stored in two spellings has the higher of its levels.
 func (t terms) levelOf(who seat) level {
 	who &^= levelBits
-	if i := sort.Search(t.teamSize(), func(i int) bool { return t.seat(i) >= who }); i < t.teamSize() && t.seat(i)&^levelBits == who {
+	if i := sort.Search(t.teamSize(), func(i int) bool { return t.seat(i) > who|levelBits }) - 1; i >= 0 && t.seat(i)&^levelBits == who {
 		return level(t.seat(i) & levelBits)
 	}
 	return noAccess

@@ -119,9 +119,18 @@ func (cs Changes) Next() (replaces []uint64, depth uint32) {
 }
 
 // Version is the same at all nodes that have the same changes. It is "0" before the first.
-func (cs Changes) Version() string { return strconv.FormatUint(cs.Digest(), 36) }
+// A change that has given way binds again if its second record comes, so the version tells those two states apart.
+func (cs Changes) Version() string {
+	version := cs.Digest()
+	for _, c := range cs {
+		if !cs.Binds(c) {
+			version += c.Tag
+		}
+	}
+	return strconv.FormatUint(version, 36)
+}
 
-// Digest is the Version, as a number.
+// Digest names the requests that stand, whether they bind or not. Unlike a Version, an earlier digest never comes back.
 func (cs Changes) Digest() (digest uint64) {
 	tags, _ := cs.Next()
 	for _, tag := range tags {

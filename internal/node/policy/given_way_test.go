@@ -8,6 +8,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/identity/access"
+	"quillmesh.dev/quillmesh/internal/problem"
 )
 
 // strictAndLax gives two values of each kind of setting. In a race the first would hold.
@@ -81,4 +82,61 @@ func giveUpAndChange(n *network, pair [2]access.Setting, at, last string, failAf
 	n.stop(three...)
 	n.start(three...)
 	check("a restart")
+}
+
+// giveWay stages a change of acme that is between its two records, and has given way to a rival. It returns what adds the second record.
+func (n *network) giveWay(slow, rival access.Matter) (finish func()) {
+	l := n.lists["c1"]
+	add := func(r record) {
+		l.mu.Lock()
+		l.add(r)
+		l.mu.Unlock()
+		time.Sleep(2 * time.Second)
+	}
+	first, _ := l.newSetting(*matterOf("acme", slow), Fence{}, administrator, nil)
+	n.mustSetAcme("a1", rival, Fence{})
+	add(first)
+	n.wantAcme(rival, false, three...)
+	return func() {
+		change := *first.setting
+		change.Tentative = false
+		second, _ := encodeSetting(change, nil, first.maker)
+		add(second)
+	}
+}
+
+func TestAVersionThatLackedAChangeCannotUndoItOnceItBinds(t *testing.T) {
+	run(t, three, func(n *network) {
+		withEve := access.Matter{Team: teamOf("reader", "eve")}
+		finish := n.giveWay(access.Matter{}, withEve)
+		read, _ := n.lists["b1"].Matter("acme")
+		finish()
+		if _, err := n.setAcme("b1", withEve, Fence{IfMatch: []string{read.Version}}); !problem.Has(err, problem.Changed) {
+			n.Errorf("putting back the team from before her removal gets %v", err)
+		}
+		n.wantAcme(access.Matter{}, true, three...)
+	})
+}
+
+func TestARestrictionThatHasGivenWayIsNotLiftedUnasked(t *testing.T) {
+	for _, strict := range []access.Matter{{Restricted: true}, {Providers: []string{"x"}}} {
+		run(t, three, func(n *network) {
+			finish := n.giveWay(strict, access.Matter{})
+			retitle := Request{Setting: matterOf("acme", access.Matter{Title: "New"})}
+			if _, err := n.lists["b1"].Offer(access.WithCaller(n.Context(), administrator), retitle); !problem.Has(err, problem.PreconditionRequired) {
+				n.Errorf("a title alone gets %v", err)
+			}
+			finish()
+			n.wantAcme(strict, true, three...)
+		})
+	}
+}
+
+func TestAChangeThatWasGivenUpHoldsUpNoReadAndWrite(t *testing.T) {
+	run(t, three, func(n *network) {
+		n.giveWay(access.Matter{Restricted: true, Providers: []string{"x"}}, access.Matter{})
+		read, _ := n.lists["b1"].Matter("acme")
+		n.mustSetAcme("b1", access.Matter{Title: "New"}, Fence{IfMatch: []string{read.Version}})
+		n.wantAcme(access.Matter{Title: "New"}, false, three...)
+	})
 }

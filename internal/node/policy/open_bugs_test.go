@@ -90,3 +90,17 @@ func TestBugAShareAppearsAfterARestrictionShutItsMakerOut(t *testing.T) {
 		}
 	})
 }
+
+func TestBugAReadAndWriteBetweenAChangesTwoRecordsUndoesIt(t *testing.T) {
+	known.Bug(t, "given-way", "eve is back")
+	run(t, three, func(n *network) {
+		withEve := access.Matter{Team: teamOf(auth.Reader, "eve")}
+		finish := n.giveWay(access.Matter{}, withEve)
+		read, _ := n.lists["b1"].Matter("acme")
+		n.mustSetAcme("b1", read.Matter, Fence{IfMatch: []string{read.Version}})
+		finish()
+		if n.lists["b1"].Access().RoleOn("acme", "eve", nil) != "" {
+			n.Error("eve is back, by a change that never saw her removal")
+		}
+	})
+}

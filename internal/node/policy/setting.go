@@ -30,16 +30,22 @@ var (
 
 // checkWidening refuses a change that would open a matter, or allow it every provider, without having said so.
 // It is given the changes that the request replaces. Any other goes on standing, and so goes on restricting.
+// A change that has given way counts too, since its request may yet be answered.
 func (l *List) checkWidening(request Request, replaced latest.Changes) error {
 	if request.Setting.Kind != access.OfMatter {
 		return nil
 	}
-	switch now, err := l.matterOf(replaced); {
-	case now == nil:
+	records, err := l.recordsOf(replaced)
+	var strictest access.Matter
+	for _, r := range records {
+		strictest = strictest.Narrowed(r.setting.Matter)
+	}
+	switch {
+	case err != nil:
 		return err
-	case now.Restricted && !request.Setting.Matter.Restricted && !request.LiftsRestriction:
+	case strictest.Restricted && !request.Setting.Matter.Restricted && !request.LiftsRestriction:
 		return errLiftsRestriction
-	case now.Providers != nil && request.Setting.Matter.Providers == nil && !slices.Contains(request.IfMatch, now.Version):
+	case strictest.Providers != nil && request.Setting.Matter.Providers == nil && !slices.Contains(request.IfMatch, replaced.Version()):
 		return errDropsProviders
 	}
 	return nil
@@ -203,6 +209,9 @@ func (l *List) matterOf(standing latest.Changes) (*MatterState, error) {
 	records, err := l.recordsOf(slices.DeleteFunc(slices.Clone(standing), func(c latest.Change) bool { return !standing.Binds(c) }))
 	if len(records) == 0 {
 		return nil, err
+	}
+	for _, r := range records {
+		r.setting.Matter = r.setting.Matter.WithEachMemberOnce()
 	}
 	first := records[0].setting
 	state := &MatterState{Matter: first.Matter, Version: standing.Version()}

@@ -3,6 +3,7 @@ package policy
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -66,6 +67,20 @@ func TestRacingSettingsLeaveTheStrictestUntilTheNext(t *testing.T) {
 		n.mustSetAcme("b1", access.Matter{Title: "Open"}, Fence{IfMatch: []string{raced.Version}})
 		n.wantAcme(access.Matter{Title: "Open"}, false, six...)
 	})
+}
+
+// Release 0.4 took a team with one login in two spellings.
+func TestAStoredTeamHasALoginOnceWithItsHigherRole(t *testing.T) {
+	editor, reader := teamOf(auth.Editor, "ann"), teamOf(auth.Reader, "Ann")
+	for _, team := range [][]access.TeamMember{slices.Concat(editor, reader), slices.Concat(reader, editor)} {
+		run(t, three, func(n *network) {
+			n.mustSetAcme("a1", access.Matter{Team: team}, Fence{})
+			n.wantAcme(access.Matter{Team: editor}, false, three...)
+			if role := n.lists["b1"].Access().RoleOn("acme", "ann", nil); role != auth.Editor {
+				n.Errorf("on the team %v, ann's role is %q", team, role)
+			}
+		})
+	}
 }
 
 func TestALateCopyOfASettingUndoesNothing(t *testing.T) {
