@@ -1,11 +1,13 @@
 package api
 
 import (
+	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"quillmesh.dev/quillmesh/internal/identity/auth"
 	"quillmesh.dev/quillmesh/internal/lab"
@@ -71,7 +73,8 @@ func TestWhatACallerMayNotSeeIsInOneRowWithNoNames(t *testing.T) {
 		}
 	}
 	wantWhole := func(who, path string, total, hidden int) {
-		month := "&month=" + c.Want(200, ask(c.Admin, "GET /v1/pool", "")).Day.UTC().Format("2006-01")
+		today := c.Want(200, ask(c.Admin, "GET /v1/pool", "")).Day.UTC()
+		month := "&month=" + today.Format("2006-01")
 		for _, by := range []string{"day", "doc", "agent", "matter", "agent,model,for", "doc,agent,matter", "agent" + month, "doc" + month} {
 			if got, gotHidden := sumOf(who, path+"by="+by); got != total || gotHidden != hidden {
 				t.Errorf("%sby=%s adds up to %d with %d hidden, and not to %d with %d", path, by, got, gotHidden, total, hidden)
@@ -79,6 +82,10 @@ func TestWhatACallerMayNotSeeIsInOneRowWithNoNames(t *testing.T) {
 		}
 		for _, agent := range []string{"bot", "nobody"} { // A refusal tells nothing of the agent.
 			c.Want(403, ask(who, "GET "+path+"agent="+agent, ""))
+		}
+		for _, doc := range []string{"a", "zzz"} { // Nor does a refusal tell whether a hidden name comes after a cursor.
+			cursor := base64.RawURLEncoding.EncodeToString(fmt.Appendf(nil, `{"day":%q,"doc":%q}`, today.Format(time.RFC3339), doc))
+			c.Want(403, ask(who, "GET "+path+"by=doc&model=any&after="+cursor, ""))
 		}
 	}
 	wantWhole(tom, "/v1/pool/spend?matter=acme&", 2003, 2000)

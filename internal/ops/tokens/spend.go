@@ -52,10 +52,15 @@ func (q SpendQuery) Row(charge Charge, count int64) (key spend.Key, sum spend.Ch
 var errFiltersHidden = problem.New(problem.Forbidden, "some of these charges are in documents or matters that you may not see, "+
 	"so they cannot be picked by agent or model: leave that filter out, and group by it")
 
+// picksOthers reports whether the query has a filter that hidden charges may not be put through.
+func (q SpendQuery) picksOthers() bool {
+	return q.Only.Model != "" || q.Only.Agent != "" && !text.HaveOneLogin(q.Only.Agent, q.Caller)
+}
+
 // hiddenRow is Row for charges that are kept from the reader. The answer never depends on their agent or their model,
 // except that an agent may know its own total.
 func (q SpendQuery) hiddenRow(charge Charge, count int64) (sum spend.Charges, wanted bool, _ error) {
-	picksOthers := q.Only.Model != "" || q.Only.Agent != "" && !text.HaveOneLogin(q.Only.Agent, q.Caller)
+	picksOthers := q.picksOthers()
 	if picksOthers {
 		q.Only.Agent, q.Only.Model = "", ""
 	}
@@ -149,7 +154,9 @@ func (q SpendQuery) read(l *dedup.Ledger, docs *spend.Documents, visit func(dedu
 	switch {
 	case q.Only.Doc != "":
 		return l.Sums(dedup.Documents{First: q.Only.Doc, IsPast: func(doc string) bool { return doc > q.Only.Doc }}, visit)
-	case q.By.Doc && (q.Reader == nil || docs.First != ""): // The row with no names is a day's first, and any document may add to it.
+	// The row with no names is a day's first, and any document may add to it. A filter is refused by the whole day too,
+	// or else the refusal would tell whether a hidden document's name comes after the cursor.
+	case q.By.Doc && (q.Reader == nil || docs.First != "" && !q.picksOthers()):
 		return l.Sums(dedup.Documents{First: docs.First, IsPast: docs.IsPast}, visit)
 	case q.By.Matter, q.Only.Matter != "", q.Reader != nil:
 		return l.Sums(dedup.Documents{}, visit)
