@@ -65,10 +65,16 @@ func TestAFieldIsLeftOutOnlyUnderIfMatch(t *testing.T) {
 		put := "PUT " + s.path
 		_, first := send(200, put, s.open)
 		send(200, put, s.body, "Idempotency-Key", "early")
+		_, second := send(200, "GET "+s.path+"?fresh=true", "")
+		send(200, put, s.body, "If-Match", second, "Idempotency-Key", "fenced")
 		_, closed := send(200, put, s.closed)
+		send(200, put, s.body, "If-Match", second, "Idempotency-Key", "fenced")
 		send(200, put, s.body, "Idempotency-Key", "early") // A retry gets its first answer, though it would now lift something.
 		send(412, put, s.body, "If-Match", first)
 		send(428, put, s.body)
+		misspelt := strings.Replace(s.body, "{", `{"restriced":true,`, 1)
+		send(400, put, misspelt)
+		send(400, put, misspelt, "If-Match", closed, "Idempotency-Key", "misspelt")
 		send(428, put, s.body, "If-Match", "*", "Idempotency-Key", "late")
 		read, version := send(200, "GET "+s.path+"?fresh=true", "")
 		if version != closed {
