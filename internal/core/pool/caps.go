@@ -58,9 +58,6 @@ const keptDigests = 1024
 type Caps struct {
 	inForce atomic.Int64 // While it is 0, an edit takes no lock.
 
-	// capitalised has the agents whose caps release 0.4 set with capitals, by their names in lower case. It is replaced, and never changed.
-	capitalised atomic.Pointer[map[string][]string]
-
 	mu      sync.RWMutex
 	byKey   map[CapKey]Cap
 	each    Cap
@@ -90,7 +87,6 @@ func (cs *Caps) Set(id string, limit int64, version uint64) {
 	} else {
 		cs.byKey[key] = next
 	}
-	cs.noteSpelling(old, next)
 	cs.past = append(cs.past[max(len(cs.past)+1-keptDigests, 0):], cs.digest)
 	cs.digest ^= old.Version ^ version
 	cs.inForce.Add(next.count() - old.count())

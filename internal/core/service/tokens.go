@@ -47,7 +47,7 @@ func (s *Service) payForEdit(c *call, e *entry.Entry, edit *Edit) *problem.Error
 	}
 	// Without security the author may be an ID's writer, to which a client adds "/<run>" each time it starts.
 	agent, _, _ := strings.Cut(text.LoginOf(edit.Author.Name), "/")
-	return s.pay(c, e, edit.Doc, pool.Request{Kind: pool.Charge, Tokens: edit.Tokens, Hold: edit.Hold, Spender: pool.SpenderOf(edit.Doc, s.config.Board.Caps.Spelling(agent))})
+	return s.pay(c, e, edit.Doc, pool.Request{Kind: pool.Charge, Tokens: edit.Tokens, Hold: edit.Hold, Spender: pool.SpenderOf(edit.Doc, agent)})
 }
 
 // WaitsFor reports whether requests wait for something that a view without an absent member would bring: its tokens, or another decider.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/pool"
+	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/ops/tokens"
 )
 
@@ -20,7 +21,7 @@ func (s *server) keepToVisibleUse(c *call, caps []listedCap) (err error) {
 		listed, query := &caps[i], tokens.SpendQuery{Reader: reader, Caller: c.who.name()}
 		matter, isMatter := strings.CutPrefix(listed.ID, pool.MatterPrefix)
 		switch {
-		case listed.Day.IsZero(), strings.EqualFold(listed.ID, pool.AgentPrefix+c.who.name()), isMatter && !c.who.access.WallsOffPartOf(reader, matter):
+		case listed.Day.IsZero(), listed.ID == pool.AgentPrefix+c.who.name(), isMatter && !c.who.access.WallsOffPartOf(reader, matter):
 			continue
 		case isMatter:
 			query.Only.Matter = matter
@@ -42,7 +43,7 @@ func (s *server) spentUnderCaps(c *call, day time.Time, query tokens.SpendQuery)
 	delete(byAgent, "")
 	rights, byCap := s.policy.Access(), map[string]int64{}
 	for agent, spent := range byAgent {
-		own := rights.AgentsCap(agent)
+		own := pool.AgentPrefix + text.LoginOf(agent)
 		byCap[own] += spent
 		byCap[pool.MatterPrefix+query.Only.Matter] += spent
 		if rights.Cap(own).Limit == tokens.NoLimit {

@@ -68,7 +68,8 @@ func (s *server) capIn(c *call) (id string, err error) {
 	} else if !isAgent {
 		err = problem.New(problem.BadRequest, "a cap's ID must be agent:NAME, agent:* or matter:ID")
 	} else if id != pool.EachAgent {
-		id, err = s.policy.Access().AgentsCap(agent), s.checkMaySpend(text.LoginOf(agent))
+		login := text.LoginOf(agent)
+		id, err = pool.AgentPrefix+login, s.checkMaySpend(login)
 	}
 	return id, cmp.Or(err, s.require(wire.Caps))
 }
@@ -89,7 +90,7 @@ func (c *call) checkCapOf(id string) error {
 	if matter, isMatter := strings.CutPrefix(id, pool.MatterPrefix); isMatter {
 		return c.checkSpendOf(matter)
 	}
-	if strings.EqualFold(id, pool.AgentPrefix+c.who.name()) {
+	if id == pool.AgentPrefix+c.who.name() {
 		return nil
 	}
 	return c.checkSpendOf("")

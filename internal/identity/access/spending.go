@@ -1,13 +1,11 @@
 package access
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"strings"
 
 	"quillmesh.dev/quillmesh/internal/core/pool"
-	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/identity/latest"
 )
 
@@ -140,9 +138,4 @@ func (t *Table) PricedModels() []string {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	return slices.Sorted(maps.Keys(t.settings.prices))
-}
-
-// AgentsCap gives the ID of the cap that an agent has, or would have, however its name is written.
-func (t *Table) AgentsCap(agent string) string {
-	return pool.AgentPrefix + cmp.Or(t.bound, new(pool.Caps)).Spelling(text.LoginOf(agent))
 }

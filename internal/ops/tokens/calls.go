@@ -61,7 +61,7 @@ func (o *Ops) ReportCall(ctx context.Context, call ModelCall, tokens int64, last
 func (o *Ops) callStepHere(ctx context.Context, step callStep) (reservation string, err error) {
 	request := pool.Request{
 		Kind: step.Kind, Tokens: step.Tokens, TTL: step.For, Hold: step.Doc + "\n" + step.Owner + "\n" + step.ID,
-		Holder: step.Holder, Spender: o.spenderIn(step.Doc, step.Holder), Model: step.Model,
+		Holder: step.Holder, Spender: spenderIn(step.Doc, step.Holder), Model: step.Model,
 	}
 	if step.Kind == pool.Owe {
 		request.For = step.OnBehalfOf

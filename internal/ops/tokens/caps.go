@@ -77,6 +77,6 @@ func (o *Ops) capUseHere(ctx context.Context, q capsOn) (all pool.CapUse, _ erro
 }
 
 // spenderIn says whose budget and cap a hold counts against. Without security, its holder may be a signature.
-func (o *Ops) spenderIn(doc string, holder Holder) pool.Spender {
-	return pool.SpenderOf(doc, o.node.Board().Caps.Spelling(text.LoginOf(holder.Name)))
+func spenderIn(doc string, holder Holder) pool.Spender {
+	return pool.SpenderOf(doc, text.LoginOf(holder.Name))
 }

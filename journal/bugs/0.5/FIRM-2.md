@@ -6,8 +6,8 @@ Status: fixed. Found by an independent check.
 
 **Cause.** Each place compared names in its own way.
 
-**Fix.** Mentions, Needs me, teams, shares, walls, caps and the filters of suggestions and spend take the login out of a signature, and ignore case. An agent draws under its name in lower case. A cap that release 0.4 set with capitals keeps its spelling, and its agent draws under that, so an upgrade forgets nothing under it. The index is made again.
+**Fix.** Mentions, Needs me, teams, shares, walls and the filters of suggestions and spend take the login out of a signature, and ignore case. A cap takes a signature too, but [still needs the login's own case](screens-12.md). The index is made again.
 
-**Test.** `TestALoginInAnyCaseAndASignatureAreOnePerson`, `TestAnAgentDrawsUnderTheSpellingOfACapFromRelease04`.
+**Test.** `TestALoginInAnyCaseAndASignatureAreOnePerson`.
 
-**Cost.** Two logins that differ only in case now have the same teams and shares, as they had the same walls. On the day of the upgrade, `agent:*` and `agent_limit` count afresh for an agent that has capitals in its name and no cap of its own. Reports still list each spelling in a row of its own.
+**Cost.** Two logins that differ only in case now have the same teams and shares, as they had the same walls. Reports still list each spelling in a row of its own.
