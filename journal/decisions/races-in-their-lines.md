@@ -12,7 +12,7 @@ Status: stands. It replaces the way in which [the check of raced formatting](rac
 | A job finds the leaves in which each edit since its first race has written or painted (`text.RecentEdits`). | the head of each leaf, once a job |
 | For each race it finds the **brushes**: runs of changes that deleted painted words and did not hand the paint on, or that reshaped a line whose first ID was painted. | the leaves of the race's own edit |
 | The lines of those brushes become a small text of their own (`text.Lines`), which shares the leaves. The old comparison runs on that, unchanged. | those lines |
-| Beyond 4 million characters in a job, the lines are listed without comparing. | those lines |
+| Beyond 24 million characters in a job, or when it would leave 5,000 races behind, the lines are listed without comparing. | those lines |
 
 Nothing refuses an edit for open races. Races end up to the first one whose loss is not listed yet. Only To check, a clean export, a turn and a revert wait.
 
@@ -28,10 +28,10 @@ Nothing refuses an edit for open races. Races end up to the first one whose loss
 
 ## Details that mattered
 
-- **A planner answers only for what it can.** The page sends a cut as a plain deletion, and pastes from a clipboard that lacks later formatting. So a person's edit of words that were formatted since its base stays a race. So does an agent's that may move words between its patches. Both are now cheap.
+- **A planner answers only for what it can.** The page sends a cut as a plain deletion, and pastes from a clipboard that lacks later formatting. So an edit of words that were formatted since its base stays a race, which is now cheap. The exception is an agent's edit deep within one wide formatting, which would otherwise list each deletion for a minute.
 - **A wrong guess:** that each line could always be compared alone, since the rule for plain edits "follows no words from one line to another". It does follow a whole line that moves. The simulator found formatting that was both kept and listed, in 10 of 14 seeds. So one edit's lines are joined, up to 256 places.
 - **A second wrong guess:** that a line with new words in the place of its deleted end had an heir. The new words may be a third edit's. 20,000 random rounds found that, where the 800 of the default did not.
-- **A formatting no longer looks for moves while it is planned.** That took a difference of the whole text for each request. The check lists the same places. Copies of one formatting are now always alike.
+- **A formatting's planner reads only its own lines** for earlier rewrites. It took a difference of the whole text. We first removed that step, since the check lists the same places. But then the formatting's own version lacked the item, and a restore on that version left it behind. Four tests of the API said so.
 - **A wide formatting on an old base** would list every deletion of the last minute, in case it is pasted. Beyond 100 brushes, a deletion that its site had already applied counts only if its words were written again outside the paint. That one search is a pass over the changed leaves, which such a race has paid for.
 - **A split is no formatting.** It swaps an ID, and only a line's first ID can be lost.
 
@@ -40,6 +40,17 @@ Nothing refuses an edit for open races. Races end up to the first one whose loss
 - One job reads the newest text once, if formatted whole words were cut. That tells whether their item can follow a paste.
 - The first `SetProperty` of a plan counts every paragraph's ID.
 
-## What is no longer listed
+- A formatting that is applied second, and whose words an edit has replaced, looks at each leaf's table of edits for that edit's other inserts.
 
-A formatting that is applied second compares each of its lines alone. If words strictly inside it were replaced, and the same edit wrote them again in another line, that is now taken for a replacement.
+## What an independent check found
+
+| find | cause | now |
+| --- | --- | --- |
+| A swap of words strictly inside a bold phrase lost the bold, unlisted, 36 times of 36. | We had taken a replacement whose new words have the paint for harmless, and accepted that on paper. | It is harmless only if its edit wrote the old words nowhere else. `TestBoldWordsThatAreSwappedWithOthersAreListed` |
+| An agent's cut and paste, or a move within one patch, was silent once its site had the formatting. | The planner answered for every agent's single patch. | Only within a wide formatting. `TestAnAgentsCutOfWordsThatWereFormattedSinceItsBaseIsListed` |
+| A line's words that were cut without its end left its first style, unlisted. | The planner did not look at that end. | It does. The same test. |
+| One request listed 1,271 lines needlessly. | The budget was a second's work. | It is six times that, and a backlog ends comparing by itself. |
+| A cut that comes before a formatting of over 100 brushes, and is pasted after it, is silent. | The trade described above. | Open, as a known issue. |
+| A named paragraph's new property is lost to a raced cut and a plain paste. 0.4 has that too. | A property of an ID is a register, and no race. | Open: `raced-style`. |
+
+A store that 0.4 had left with 20,000 open races recovered in 48 to 93 s, on starved cores.

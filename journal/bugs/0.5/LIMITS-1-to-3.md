@@ -20,4 +20,4 @@ Status: fixed. An independent check of 51d006aa found all three.
 | `TestRacesEndWhileNewOnesKeepCostingSomething` | the ending of the races before the first loss. That was a lead: races ended only after a job that found nothing. |
 | `TestBrushesDoNotDependOnTheLeaves` | any step over a leaf's edge. It compares a text of one leaf with one of tiny leaves. |
 
-**What it cost.** An entry grows by 6 bytes if its base lacks some formatting and it deletes anything. Formatting on an old base now gets its item a round trip after its answer, so that answer's `to_check` no longer counts it.
+**What it cost.** An entry grows by 6 bytes if its base lacks some formatting and it deletes anything. A formatting of over 20,000 characters on an old base gets its items a round trip after its answer.
