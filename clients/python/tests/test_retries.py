@@ -98,7 +98,7 @@ def test_a_watch_from_too_old_a_version_starts_over_unless_it_has_a_range(script
     stream = 'event: reset\ndata: {"version": "new", "text": "x"}\n\n'
     reset = httpx.Response(200, text=stream, headers={"Content-Type": "text/event-stream"})
     too_old = problem(410, "version_too_old")
-    client = script.client(too_old, httpx.Response(200, json={}), reset, too_old)
+    client = script.client(too_old, httpx.Response(200, json={"version": "new"}), reset, too_old)
     assert next(client.watch("lease", since="old")).apply("earlier") == "x"
     with pytest.raises(Refused, match="version_too_old"):
         next(client.watch_range("lease", 0, 5, at="old"))
@@ -124,10 +124,11 @@ def test_every_attempt_to_resolve_has_the_same_key(script: Script) -> None:
 def test_a_watch_passes_over_a_site_that_lacks_its_clients_edit(script: Script) -> None:
     reset = 'event: reset\ndata: {"version": "v1", "text": "250"}\n\n'
     stream = httpx.Response(200, text=reset, headers={"Content-Type": "text/event-stream"})
-    client = script.client(ack("applied"), problem(503, "behind"), httpx.Response(200, json={}), stream)
+    client = script.client(ack("applied"), problem(503, "behind"), httpx.Response(200, json={"version": "v1"}), stream)
     client.replace("lease", base="v0", old="100", new="250")
     assert next(client.watch_range("lease", 0, 3, at="v0")).text == "250"
     assert [request.url.params.get("fresh") for request in script.requests[1:]] == ["true", "true", None]
+    assert script.requests[-1].url.params["after"] == "v1"
 
 
 def test_a_draft_that_keeps_the_words_is_charged(script: Script) -> None:
