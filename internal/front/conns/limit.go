@@ -271,9 +271,14 @@ func (c *trackedConn) Read(b []byte) (int, error) {
 	if err := c.countReadAhead(); err != nil {
 		return 0, err
 	}
+	if c.inHead.Load() { // net/http also reads while a handler runs, to notice a client that hangs up.
+		c.account.nodesTurn.Store(false)
+	}
 	n, err := c.Conn.Read(b)
 	c.touch()
-	c.read.Add(int64(n))
+	if c.read.Add(int64(n)) == int64(n) && n > 0 && n <= shortHead {
+		c.account.nodesTurn.Store(true)
+	}
 	if n > 0 && c.inHead.Load() {
 		if err := c.account.awaitHead(n); err != nil {
 			return 0, err

@@ -67,6 +67,9 @@ type account struct {
 	conn  net.Conn
 	// longestLoan is also the time that a known client has for its answer, whatever that takes.
 	longestLoan time.Duration
+	// nodesTurn is set until the first read, and again while a short first read is being parsed. A busy node may take long over that.
+	// It is set without the lock, since waiting for the lock is part of that time.
+	nodesTurn atomic.Bool
 
 	own, head, bodies charge
 	headRead          int // bytes
@@ -113,7 +116,7 @@ func (a *account) isOverdue(now time.Time) bool {
 		return false
 	}
 	age := now.Sub(a.since)
-	return age > a.longestLoan || !a.owedAnswer && float64(a.borrowed)*age.Seconds() > float64(a.share.all.Limit())/turnover
+	return age > a.longestLoan || !a.owedAnswer && !a.nodesTurn.Load() && float64(a.borrowed)*age.Seconds() > float64(a.share.all.Limit())/turnover
 }
 
 func (a *account) open(bytes int) {
@@ -121,6 +124,7 @@ func (a *account) open(bytes int) {
 	defer a.share.mu.Unlock()
 	a.set(&a.own, charge{bytes: bytes})
 	a.since = time.Time{}
+	a.nodesTurn.Store(true)
 }
 
 // set replaces a charge. What there is no room to keep is borrowed.
@@ -222,6 +226,9 @@ func (a *account) enter(r *http.Request) (leave func(), kept, known bool) {
 	bytes, body := weigh(r)
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if a.nodesTurn.Swap(false) {
+		a.since = time.Now()
+	}
 	var request charge
 	a.set(&request, charge{bytes, known, owner})
 	if a.closed || !request.kept && a.requests > 0 && s.isSpent() {

@@ -216,3 +216,22 @@ func TestOnlyIdleConnectionsTimeOut(t *testing.T) {
 		}
 	})
 }
+
+// A crowd's headers can keep all the cores busy, and a short request then waits its turn to be parsed.
+func TestTheTimeThatANodeTakesOverAFirstRequestIsNotHeldAgainstItsClient(t *testing.T) {
+	behindShare(t, func(t *testing.T, s *Share, dial func() net.Conn) {
+		s.ownerOf = func(*http.Request) (string, bool) {
+			time.Sleep(time.Second)
+			return "bob", true
+		}
+		newcomer := dial()
+		go func() {
+			for range 1000 {
+				dial()
+			}
+		}()
+		if status := statusOf(newcomer, "bob", "/"); status != 200 {
+			t.Errorf("a newcomer got %d", status)
+		}
+	})
+}
