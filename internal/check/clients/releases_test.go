@@ -99,6 +99,7 @@ var otherInputs = []string{
 	"prompt",        // It changes only how soon the answer comes.
 	"author",        // It matters only with needs, or from=seen. Otherwise it adds a field.
 	"after",         // Clients read before they watch, which is enough unless a proxy sends the two to different sites.
+	"held",          // It may only be true, which is what the request means without it.
 	"Quillmesh-For", // Our clients make no model calls.
 }
 
