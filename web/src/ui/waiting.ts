@@ -6,7 +6,8 @@ import { showOnTop } from "./frame";
 /** In the first two states the request can be stopped, and `sent` is as long as nobody has tried to. */
 type State = "waiting" | "sent" | "doubt" | "ready" | "cancelled" | "done" | "refused";
 
-const list = h("div", { class: "waiting", role: "status", "aria-label": "Waiting for a site" });
+/** The first line makes the list, so that the editor's logic can be loaded without a browser. */
+let list: HTMLElement | undefined;
 
 export class WaitingLine {
   private dom = h("p");
@@ -17,6 +18,7 @@ export class WaitingLine {
     this.dom.dataset.state = state;
     const control = button ? [h("button", { class: "link", type: "button", onclick: button[1] }, button[0])] : [];
     this.dom.replaceChildren(h("span", {}, h("b", {}, `${this.what}.`), ` ${words}`), ...control);
+    list ??= h("div", { class: "waiting", role: "status", "aria-label": "Waiting for a site" });
     if (this.dom.parentNode !== list) list.append(this.dom);
     showOnTop(list);
   }
@@ -28,6 +30,6 @@ export class WaitingLine {
 
   remove(): void {
     this.dom.remove();
-    if (!list.firstChild) list.remove();
+    if (!list?.firstChild) list?.remove();
   }
 }
