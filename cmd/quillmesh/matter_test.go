@@ -68,8 +68,8 @@ func TestMattersAreImportedChangedAndRestored(test *testing.T) {
 	t.refuses("no_such_matter", "refile", "letter", "nobody")
 	t.says("", "refile", "letter", acme)
 	t.says(acme, "refile", "letter")
-	t.refuses("not on the team", "matter", acme, "--remove", "Root")
-	t.says("", "matter", acme, "--client", "Acme", "--editor", "ann", "--suggester", "group:tax", "--remove", "root", "--providers", "none")
+	t.refuses("not on the team", "matter", acme, "--remove", "rot")
+	t.says("", "matter", acme, "--client", "Acme", "--editor", "ann", "--suggester", "group:tax", "--remove", "Root", "--providers", "none")
 	t.says(`"team":[{"name":"ann","role":"editor"},{"group":"tax","role":"suggester"}],"restricted":true,"providers":[]`, "matter", "--client", "Acme")
 	t.says("", "backup", "firm.zip")
 
