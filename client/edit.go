@@ -55,7 +55,13 @@ type Ack struct {
 // Create makes an empty document unless it exists, and returns a version of it.
 func (c *Client) Create(ctx context.Context, doc string) (version string, err error) {
 	var answer struct{ Version string }
-	err = c.call(ctx, request{method: http.MethodPut, path: docPath(doc)}, &answer)
+	err = c.retry(ctx, func(node string) error {
+		return c.callAt(ctx, node, request{method: http.MethodPut, path: docPath(doc)}, &answer)
+	})
+	if err == nil { // With the version noted, a site that has the document can be read even when it is cut off.
+		c.wrote(doc, "", answer.Version)
+		c.wrote(listOfDocuments, "", "")
+	}
 	return answer.Version, err
 }
 
