@@ -47,7 +47,12 @@ const steps: [string, ((doc: Doc) => Promise<unknown>) | undefined, (ada: Lawyer
   [
     "accept an author's suggestions",
     suggest,
-    async (ada) => (await ada.click("By author"), await ada.click("Accept all"), ada.press("Escape")),
+    async (ada) => {
+      await ada.click("By author");
+      await ada.click("Accept all");
+      await ada.sees("in 45 days"); // Closing the dialog any sooner may cancel the change.
+      await ada.press("Escape");
+    },
   ],
   ["resolve a comment", comment, async (ada) => (await ada.page.click(".of-comments"), ada.click("Resolve"))],
   [
