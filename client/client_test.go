@@ -81,7 +81,11 @@ func TestEveryKindOfWriteIsInTheNextReadAtAnotherSite(t *testing.T) {
 		write(c)
 		c.Read(ctx, "d", ReadOptions{})
 		c.Find(ctx, "", "", 1)
-		if got := s.heard[2:]; !slices.Equal(got, []string{"b fresh=true", "b fresh=true&limit=1"}) {
+		read := "b fresh=true"
+		if name == "create" { // Its answer has a version, and a site denies that a document exists only once it is fresh.
+			read = "b after=v1"
+		}
+		if got := s.heard[2:]; !slices.Equal(got, []string{read, "b fresh=true&limit=1"}) {
 			t.Errorf("after %s, the next site heard %q", name, got)
 		}
 	}
