@@ -166,7 +166,9 @@ cluster lets in only administrators, until one has made those again and has run 
 			if err != nil {
 				return err
 			}
-			if twins := catalog.Twins(site); twins != "" && plan.Lacks > 0 {
+			if plan.LeftOut {
+				fmt.Println("This site's copy is from before an override, and may have rights that were given up. Its disk is left empty: start its nodes so, and they fetch everything from the others.")
+			} else if twins := catalog.Twins(site); twins != "" && plan.Lacks > 0 {
 				fmt.Printf("This site will fetch its shards from the others, since two copies of it have shipped side by side:%s\n", twins)
 			} else if plan.Lacks > 0 {
 				fmt.Printf("This site had shipped no copy of %d shards that fits the others. It will fetch them from the others.\n", plan.Lacks)

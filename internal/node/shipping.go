@@ -98,6 +98,9 @@ func (c collector) collectShipping(m meter) {
 
 // RestoreShipped is RestoreDisk for what a site's nodes have shipped.
 func RestoreShipped(ctx context.Context, dir string, from backup.Reader, plan *backup.Plan) error {
+	if plan.LeftOut {
+		return store.RestoreNothing(dir)
+	}
 	return store.RestoreBy(ctx, dir, func(to *store.Restoring) error { return from.Restore(ctx, plan, to) }, func(restored kv.Disk) error {
 		if err := unclaim(restored); err != nil {
 			return err

@@ -38,6 +38,9 @@ Every override, restore and return to old directories begins a timeline in the s
 | mind only overrides | It misses directories that are copied back |
 | **compare what the fork kept with what each copy holds** | Chosen. A fork that gave something up is crossed only if two sites have shipped every part since |
 
+The policy has no timelines, and its copies merge. So a site whose policy was last shipped before an override is left empty, unless both other sites worked until the override.
+To do that at every fork would cost a site its audit log after a mere power cut.
+
 For a stale copy, the placement's generation was proposed. It says nothing until the successor has shipped. Closing a stretch whenever its replica is stale would swell the index on a lossy link. So only a stretch's tail says when its copy was last fresh, and it counts up to there.
 
 A run names all of a shard's tombstones again in each timeline. So the last history says what is erased, and no tombstone needs its place in the logs.
@@ -59,5 +62,6 @@ It found five faults in the first form of this design:
 - A crash or a move still needs a whole base (`backup-holes-1`).
 - A drill that ships while its original is down, and that the original never follows, is the very sequence of a real restore. A command to tell them apart would end the backups of everybody who restores by today's manual.
 - Runs of release 0.4 name no timeline. An override within them is as unknown as before.
+- Directories that are copied back look like a power cut. A site that has shipped nothing since is restored with its later policy.
 - Three clocks that are ahead still gain an eighth on expiry.
 - A node does not notice an altered piece, nor a piece that a dead node's run has lost. `verify` does.

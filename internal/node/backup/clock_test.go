@@ -52,13 +52,16 @@ func TestAClockThatWasAheadDatesNoLaterBackupAndHidesNoAge(t *testing.T) {
 		w.wantText("since", time.Time{})
 		w.wantText("since", timeOf(w.now.Load()))
 
+		othersAt := w.now.Load()
+		copyOf(w.sites[1:]).says("since")
 		s.ahead.Store(year.Milliseconds())
 		s.awaitShipped(shipper)
 		w.store.change(func() { w.store.beforePut = func(context.Context) error { return errors.New("no room") } })
 		s.ahead.Store(0)
-		if w.pass(time.Hour); shipper.lag() != time.Hour {
-			t.Errorf("after an hour with nothing shipped the age is %v", shipper.lag())
+		if w.pass(time.Hour); shipper.lag() != time.Hour || shipper.Age() < time.Hour {
+			t.Errorf("after an hour with nothing shipped the lag is %v, and the age %v", shipper.lag(), shipper.Age())
 		}
+		w.eventually("the age is no more than the other sites'", func() bool { return shipper.Age() <= timeOf(w.now.Load()).Sub(timeOf(othersAt)) })
 		shipper.abort()
 		shipper.Stop()
 	}

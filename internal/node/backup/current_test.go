@@ -184,8 +184,7 @@ func (a *audit) override(last *machine) {
 	a.tell("an override at", last.name)
 	a.wipe(filter(a.nodes, func(m *machine) bool { return m != last })...)
 	a.sleep(2 * time.Second)
-	a.fork(last.timeline, len(last.events), last.restore)
-	a.with(func() { last.cutOffAt = time.Time{} })
+	a.overrideAt(last)
 	a.startSome()
 }
 
@@ -339,6 +338,11 @@ func (a *audit) explain(disks []kv.Disk, i int, needed []event) (fault string) {
 					return id + " is from another history"
 				}
 			}
+		}
+	}
+	for _, e := range a.pasts[i].givenUp {
+		if has(table(e.part).Named(e.id)) {
+			return e.id + " was given up by an override"
 		}
 	}
 	for _, e := range needed {

@@ -213,8 +213,10 @@ func (c *cutter) considerRenewing(now position) {
 	}
 }
 
+// needsRows is also true of a base that release 0.4 shipped. Its pieces are not counted, so nobody would notice their loss.
 func (c *cutter) needsRows(p Part) bool {
-	return c.parts[p].building.Segment != 0 || c.parts[p].whole.Segment < max(c.renewed, 1)
+	t := &c.parts[p]
+	return t.building.Segment != 0 || t.whole.Segment < c.renewed || t.whole.Pieces == 0
 }
 
 // mostRowPieces bounds the requests of one segment.

@@ -33,6 +33,8 @@ type era struct {
 	Timeline view.Timeline `json:"timeline"`
 	// Kept is how much this history has of the logs of the last few timelines that it came through.
 	Kept map[view.Timeline]mesh.Vector `json:"kept,omitempty"`
+	// Override is the round of the last override in this history, or 0.
+	Override uint64 `json:"override,omitzero"`
 	// Since is when the copy first worked in it, or 0. That segment names all the shard's erased documents.
 	Since int64 `json:"since,omitzero"`
 }
@@ -116,7 +118,7 @@ func (c *cutter) followTimeline(p Part, disk kv.Reader, now position, works bool
 }
 
 func newEra(p Part, segment uint64, of *view.View) era {
-	e := era{Part: p, Segment: segment, Timeline: of.Timeline, Kept: map[view.Timeline]mesh.Vector{}}
+	e := era{Part: p, Segment: segment, Timeline: of.Timeline, Override: of.Override.Round, Kept: map[view.Timeline]mesh.Vector{}}
 	for _, fork := range of.Forks[max(len(of.Forks)-mostForks, 0):] {
 		e.Kept[fork.From], _ = of.KeptOf(fork.From)
 	}

@@ -1,12 +1,14 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/replica"
@@ -128,7 +130,7 @@ func (plan *Plan) erase(named map[string]naming, to kv.Disk) error {
 			continue
 		}
 		shard, last := mesh.Shard(s.Part), plan.catalog.lastHistory(s.Part)
-		var names []string
+		var names, undone []string
 		for _, name := range byShard[shard] {
 			switch h := named[name].latest; {
 			case h.compare(plan.histories[s.Part]) < 0:
@@ -138,10 +140,15 @@ func (plan *Plan) erase(named map[string]naming, to kv.Disk) error {
 				if gone, err := replica.Documents(to, shard).HasTombstone(name); err != nil {
 					return err
 				} else if !gone {
-					doubtful = append(doubtful, name)
+					undone = append(undone, name)
 				}
 			}
 		}
+		present, err := mentioned(to, s.Part, undone)
+		if err != nil {
+			return err
+		}
+		doubtful = append(doubtful, present...)
 		if len(names) > 0 {
 			if err := replica.EraseStopped(to, shard, names); err != nil {
 				return fmt.Errorf("erase from shard %d: %w", shard, err)
@@ -152,6 +159,23 @@ func (plan *Plan) erase(named map[string]naming, to kv.Disk) error {
 		return fmt.Errorf("%w: %q. Add --undone-erasures keep, or --undone-erasures erase, the same at every site", ErrUndone, doubtful)
 	}
 	return nil
+}
+
+// mentioned leaves out the documents that a copy of a shard has never heard of. Every record and log entry spells out its document's name.
+// Other bytes may spell a name by chance, which costs only a question.
+func mentioned(disk kv.Reader, p Part, names []string) ([]string, error) {
+	if len(names) == 0 {
+		return nil, nil
+	}
+	unseen := slices.Clone(names)
+	err := disk.Scan(shardSpans[p].From, shardSpans[p].To, func(key, value []byte) bool {
+		unseen = slices.DeleteFunc(unseen, func(name string) bool {
+			owner, _, _ := strings.Cut(name, "~") // A named version may be in its owner's rows.
+			return bytes.Contains(key, []byte(owner)) || bytes.Contains(value, []byte(owner))
+		})
+		return len(unseen) > 0
+	})
+	return filter(names, func(name string) bool { return !slices.Contains(unseen, name) }), err
 }
 
 // ErrUndone asks a person to choose an Undone.

@@ -45,6 +45,9 @@ type past struct {
 	restore string
 	events  []event
 	forks   []fork // the timelines that it came through
+
+	override uint64  // the timeline that the last one began
+	givenUp  []event // by that override
 }
 
 type fork struct {
@@ -212,7 +215,7 @@ func (f *firm) catchUp(m *machine) {
 		}
 	}
 	for _, p := range docParts {
-		v := view.View{Ballot: view.Ballot{Round: uint64(f.timeline())}, Members: mesh.Everyone, Timeline: f.timeline()}
+		v := view.View{Ballot: view.Ballot{Round: uint64(f.timeline())}, Members: mesh.Everyone, Timeline: f.timeline(), Override: view.Ballot{Round: now.override}}
 		for _, earlier := range now.forks {
 			v.Forks = append(v.Forks, view.Fork{From: earlier.from, Kept: heldOf(p, now.events[:min(earlier.kept, len(now.events))])})
 		}
@@ -251,7 +254,15 @@ func (f *firm) fork(from view.Timeline, kept int, restore string) {
 	for i := range forks {
 		forks[i].kept = min(forks[i].kept, kept)
 	}
-	f.pasts = append(f.pasts, past{time.Now(), restore, slices.Clone(base.events[:kept]), forks})
+	f.pasts = append(f.pasts, past{time.Now(), restore, slices.Clone(base.events[:kept]), forks, base.override, nil})
+}
+
+// overrideAt begins a timeline from what one node has.
+func (f *firm) overrideAt(last *machine) {
+	givenUp := filter(f.now().events, func(e event) bool { return !slices.Contains(last.events, e) })
+	f.fork(last.timeline, len(last.events), last.restore)
+	f.now().override, f.now().givenUp = uint64(f.timeline()), givenUp
+	f.with(func() { last.cutOffAt = time.Time{} })
 }
 
 // memoryDisk is a Followed that a crash takes nothing from.

@@ -120,11 +120,9 @@ func (c *Catalog) inOneHistory(all copies) (kept copies, latest history) {
 func (c *Catalog) lastFork(p Part, at int64) (forkedAt int64, gaveUp bool) {
 	for rank := len(c.timelines[p]) - 1; rank > 0; rank-- {
 		t := &c.timelines[p][rank]
-		forkedAt, gaveUp = t.Since, false
+		forkedAt, gaveUp = c.firstShown(t), false
 		for _, s := range c.kept[p] {
-			if e := s.era(); e != nil && e.Timeline == t.Timeline {
-				forkedAt = min(forkedAt, s.From.At)
-			} else if e != nil && e.Timeline == c.timelines[p][rank-1].Timeline {
+			if e := s.era(); e != nil && e.Timeline == c.timelines[p][rank-1].Timeline {
 				gaveUp = gaveUp || t.givesUp(s)
 			}
 		}
@@ -133,6 +131,50 @@ func (c *Catalog) lastFork(p Part, at int64) (forkedAt int64, gaveUp bool) {
 		}
 	}
 	return 0, false
+}
+
+// firstShown is the earliest time at which the store has a copy on a timeline.
+func (c *Catalog) firstShown(t *timeline) int64 {
+	at := t.Since
+	for _, s := range c.kept[t.Part] {
+		if e := s.era(); e != nil && e.Timeline == t.Timeline {
+			at = min(at, s.From.At)
+		}
+	}
+	return at
+}
+
+// lastOverride is when the store first shows a branch's last override by a time, in the shard that took it last, or 0.
+func (c *Catalog) lastOverride(restore string, at int64) (last int64) {
+	for _, ranked := range c.timelines {
+		for rank := 1; rank < len(ranked); rank++ {
+			before, t := &ranked[rank-1], &ranked[rank]
+			if before.restore != restore || t.restore != restore || t.Override == before.Override {
+				continue
+			}
+			if shown := c.firstShown(t); shown <= at {
+				last = max(last, shown)
+			}
+		}
+	}
+	return last
+}
+
+// leftOut names the sites whose copy of the policy ended before an override, which may have given up rights that the copy has.
+// The policy has no timelines: its copies merge. If both other sites worked from that copy's end to the override, no right was given up.
+func (c *Catalog) leftOut(policies copies, overriddenAt int64) (sites []string) {
+	for _, s := range policies {
+		carriedOn := map[string]bool{}
+		for _, other := range c.kept[Own] {
+			if other.From.At <= s.reach() && other.reach() >= overriddenAt && !c.hasTwin(other.run) {
+				carriedOn[other.run.Site] = true
+			}
+		}
+		if s.reach() < overriddenAt && len(carriedOn) < enough {
+			sites = append(sites, s.run.Site)
+		}
+	}
+	return sites
 }
 
 // lastHistory is the latest in which the store names all of a shard's erased documents.

@@ -5,12 +5,17 @@ import (
 	"io"
 	"log"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"filippo.io/age"
+
+	"quillmesh.dev/quillmesh/internal/core/entry"
+	"quillmesh.dev/quillmesh/internal/core/shardlog"
+	"quillmesh.dev/quillmesh/internal/kv"
 )
 
 // stage plays one story on a firm that has shipped a document.
@@ -72,6 +77,103 @@ func TestAnErasureThatWasUndoneCountsOnlyIfAPersonSaysSo(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+func TestNobodyIsAskedAboutADocumentThatWasMadeAfterTheChosenTime(t *testing.T) {
+	stage(t, func(a *audit, doc event) {
+		before := time.Now()
+		a.sleep(time.Second)
+		a.acknowledge(doc.part, "")
+		later := a.now().events[1]
+		a.acknowledge(later.part, later.id)
+		a.sleep(5 * time.Second)
+		a.wipe(a.nodes...)
+		a.fork(1, 1, restoreIDAt(time.Now()))
+		a.heal()
+		a.sleep(10 * time.Second)
+		if has, err := a.hasWords(later, before, Ask); has || err != nil {
+			a.Errorf("it gives %v, %v", has, err)
+		}
+	})
+}
+
+func TestADocumentThatOnlyTheLogHasIsAskedAbout(t *testing.T) {
+	edit := entry.Entry{Kind: entry.Edit, Doc: "lease"}
+	record := shardlog.Record{Runs: []shardlog.Run{{Entries: [][]byte{edit.Encode()}}}}
+	var batch kv.Batch
+	batch.Set(table(0).Named("log"), record.Encode())
+	disk := newBlankDisk()
+	must(t, disk.Commit(batch))
+	if got, err := mentioned(disk, 0, []string{"later", "lease", "lease~draft"}); err != nil || !slices.Equal(got, []string{"lease", "lease~draft"}) {
+		t.Errorf("it gives %q, %v", got, err)
+	}
+}
+
+// Site a never returns. No shard loses anything, so only the override tells that its policy is of another history.
+func TestARightThatAnOverrideGaveUpIsNotRestored(t *testing.T) {
+	stage(t, func(a *audit, doc event) {
+		a.cutOff(a.nodes[2])
+		a.acknowledge(Own, "")
+		a.sleep(5 * time.Second)
+		before := time.Now()
+		a.wipe(a.nodes[0], a.nodes[1], a.nodes[3])
+		a.sleep(5 * time.Second)
+		a.overrideAt(a.nodes[2])
+		a.start(a.nodes[1])
+		a.acknowledge(doc.part, "")
+		a.sleep(10 * time.Second)
+		if reach, err := a.restoreAndCompare(time.Time{}); err != nil || reach.Before(a.now().since) {
+			a.Errorf("the latest time gives %v, %v", reach, err)
+		}
+		if !a.isLeftOut("a", time.Time{}) || a.isLeftOut("a", before) {
+			a.Error("the site is to be left out after the override, and only then")
+		}
+		a.startAll()
+		if a.sleep(10 * time.Second); a.isLeftOut("a", time.Time{}) {
+			a.Error("the site is left out though it has shipped since")
+		}
+	})
+}
+
+func TestASiteIsRestoredIfBothOthersWorkedUntilTheOverride(t *testing.T) {
+	stage(t, func(a *audit, _ event) {
+		a.crash(a.nodes[0], a.nodes[3])
+		a.work(5 * time.Second)
+		a.overrideAt(a.nodes[2])
+		if a.work(10 * time.Second); a.isLeftOut("a", time.Time{}) {
+			a.Error("its audit log is lost for nothing")
+		}
+	})
+}
+
+func (a *audit) isLeftOut(site string, at time.Time) bool {
+	synctest.Wait()
+	c, err := Load(a.Context(), a.store.tree, 0)
+	must(a, err)
+	plan, err := c.Plan(site, at, EveryPart())
+	must(a, err)
+	return plan.LeftOut
+}
+
+func TestABaseOfRelease04IsShippedAgainOnce(t *testing.T) {
+	w := newWorld(t, time.Hour, 1<<20)
+	s := w.sites[0]
+	s.set(2, "key", "value")
+	w.shipAll()
+	old := s.cutter.run
+	for i := range old.Stretches {
+		base := &old.Stretches[i].Base
+		if base.Last, base.Pieces = 0, 0; old.Stretches[i].Part == 2 {
+			must(t, w.store.Delete(t.Context(), rowsName(old.name, base.Segment, 2)))
+		}
+	}
+	var err error
+	s.cutter, err = newCutter(s.source, w.config, old)
+	must(t, err)
+	w.shipAll()
+	if s.wantRestored(2); s.ship(1<<20).rows > 0 {
+		t.Error("it goes on shipping rows")
 	}
 }
 

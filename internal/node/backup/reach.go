@@ -24,6 +24,7 @@ type selection struct {
 	reach     int64
 	copies    [partCount]copies
 	histories [partCount]history
+	leftOut   []string // the sites of which nothing is used, since an override went on without their disks
 }
 
 // selectCopies also gives a selection with an error, so that each site's copies can be described.
@@ -56,7 +57,11 @@ func (c *Catalog) selectCopies(at int64, parts Parts) (s selection, err error) {
 // So if two sites have not shipped every part since, this gives the time of that fork, and otherwise 0.
 func (c *Catalog) keepToOneHistory(s *selection, parts Parts) (uncrossed int64) {
 	var forks []int64
-	var lastLoss int64
+	var lastLoss, overriddenAt int64
+	if parts[Own] {
+		overriddenAt = c.lastOverride(s.among.to, s.at)
+		s.leftOut = c.leftOut(c.copiesOf(s.among, Own, s.at), overriddenAt)
+	}
 	for p := range partCount {
 		if !parts[p] {
 			continue
@@ -67,8 +72,12 @@ func (c *Catalog) keepToOneHistory(s *selection, parts Parts) (uncrossed int64) 
 		if forks = append(forks, forkedAt); gaveUp || len(s.copies[p]) < len(all) {
 			lastLoss = max(lastLoss, forkedAt)
 		}
+		hadEnough := len(s.copies[p]) >= enough
+		s.copies[p] = filter(s.copies[p], func(one located) bool { return !slices.Contains(s.leftOut, one.run.Site) })
 		if len(s.copies[p]) >= enough {
 			s.reach = min(s.reach, s.copies[p].reach(enough))
+		} else if hadEnough {
+			uncrossed = max(uncrossed, overriddenAt)
 		} else if len(all) >= enough {
 			uncrossed = max(uncrossed, cmp.Or(forkedAt, slices.MaxFunc(all, func(a, b located) int { return cmp.Compare(a.From.At, b.From.At) }).From.At))
 		}

@@ -23,6 +23,8 @@ type Plan struct {
 	Reach time.Time
 	// Lacks counts the shards of which the site had shipped no copy. It will fetch them from the others.
 	Lacks int
+	// LeftOut means that the site has shipped no whole copy since an override went on without it. It is to start on empty disks.
+	LeftOut bool
 	// Fork is when an override or a restore began a later history, of which too little was shipped to restore it. It is zero if there is none.
 	Fork time.Time
 
@@ -56,6 +58,9 @@ func (c *Catalog) Plan(site string, at time.Time, parts Parts) (*Plan, error) {
 		if b.id > selected.among.to && c.until[b.id] != 0 && b.born <= millis(at) {
 			plan.Fork = timeOf(b.born)
 		}
+	}
+	if plan.LeftOut = slices.Contains(selected.leftOut, site); plan.LeftOut {
+		return plan, nil
 	}
 	for p := range partCount {
 		if !parts[p] {

@@ -70,7 +70,7 @@ func TestAStoreThatHangsOrFailsHoldsUpNoCommitAndTakesBoundedMemory(t *testing.T
 			s.set(2, fmt.Sprint(i%10), string(noise))
 			w.pass(time.Second)
 		}
-		if age, kept := shipper.lag(), s.source.Tap.bytes.Load(); age < 199*time.Second || kept > limit+1<<10 {
+		if age, kept := min(shipper.Age(), shipper.lag()), s.source.Tap.bytes.Load(); age < 199*time.Second || kept > limit+1<<10 {
 			t.Errorf("the backup is said to be %v old, and the tap has %d bytes", age, kept)
 		}
 		before := shipper.ShippedBytes()
@@ -165,7 +165,7 @@ func TestARestoredCopyShipsNothingWhileItsOriginalDoes(t *testing.T) {
 	shipper.abort = abort
 	go func() { defer close(shipper.ended); _ = shipper.shipRun(ctx, stop{}) }()
 	defer shipper.Stop()
-	if drill.pass(time.Second); shipper.lag() == 0 {
+	if drill.pass(time.Second); shipper.Age() == 0 || shipper.lag() == 0 {
 		t.Error("the copy says that it has a backup")
 	}
 	w.eventually("the copy ships in its place", func() bool { return w.runs() == 2 })

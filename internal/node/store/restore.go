@@ -74,9 +74,24 @@ func (r *Restoring) Commit(batch kv.Batch) error {
 	return r.Store.Commit(batch)
 }
 
-func restore(dir string, amend func(kv.Disk) error, converters []Converter, fill func(root string) error) error {
+// RestoreNothing makes sure that a node which starts on dir finds an empty disk.
+func RestoreNothing(dir string) error {
+	if err := wantNoStore(dir); err != nil {
+		return err
+	}
+	return os.MkdirAll(dir, 0o700)
+}
+
+func wantNoStore(dir string) error {
 	if _, err := os.Stat(rootIn(dir)); err == nil {
 		return fmt.Errorf("%s already holds a store: restore into an empty directory", dir)
+	}
+	return nil
+}
+
+func restore(dir string, amend func(kv.Disk) error, converters []Converter, fill func(root string) error) error {
+	if err := wantNoStore(dir); err != nil {
+		return err
 	}
 	staging := filepath.Join(dir, "restoring-"+rand.Text())
 	defer os.RemoveAll(staging)
