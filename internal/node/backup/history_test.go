@@ -147,6 +147,27 @@ func TestASiteIsRestoredIfBothOthersWorkedUntilTheOverride(t *testing.T) {
 	})
 }
 
+// Site a's old shards and its new policy make up the number, but reach less far than the site that is left out.
+func TestLeavingASiteOutLosesNoTimeThatCouldBeRestored(t *testing.T) {
+	stage(t, func(a *audit, _ event) {
+		a.cutOff(a.nodes[0])
+		a.sleep(10 * time.Second)
+		before := time.Now().Add(-2 * cutEvery)
+		a.cutOff(a.nodes[1])
+		a.wipe(a.nodes[0], a.nodes[2], a.nodes[3])
+		a.sleep(5 * time.Second)
+		a.overrideAt(a.nodes[1])
+		a.config.Store = newTree() // The new machine at site c ships elsewhere.
+		a.start(a.nodes[2])
+		a.config.Store = a.store
+		a.start(a.nodes[3])
+		a.sleep(10 * time.Second)
+		if reach, err := a.restoreAndCompare(time.Time{}); err != nil || reach.Before(before) {
+			a.Errorf("it gives %v, %v, and gave at least %v", reach, err, before)
+		}
+	})
+}
+
 func (a *audit) isLeftOut(site string, at time.Time) bool {
 	synctest.Wait()
 	c, err := Load(a.Context(), a.store.tree, 0)

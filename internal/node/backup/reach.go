@@ -77,10 +77,13 @@ func (c *Catalog) keepToOneHistory(s *selection, parts Parts) (uncrossed int64) 
 		if len(s.copies[p]) >= enough {
 			s.reach = min(s.reach, s.copies[p].reach(enough))
 		} else if hadEnough {
-			uncrossed = max(uncrossed, overriddenAt)
+			uncrossed = max(uncrossed, overriddenAt, forkedAt)
 		} else if len(all) >= enough {
 			uncrossed = max(uncrossed, cmp.Or(forkedAt, slices.MaxFunc(all, func(a, b located) int { return cmp.Compare(a.From.At, b.From.At) }).From.At))
 		}
+	}
+	if len(s.leftOut) > 0 && s.reach < overriddenAt { // The sites that were left out may take an earlier time further.
+		return overriddenAt
 	}
 	if lastLoss > s.reach { // The shards take one fork at different moments, and some may have lost nothing by it.
 		return slices.Min(filter(forks, func(at int64) bool { return at > s.reach }))

@@ -12,4 +12,4 @@ Only shards had timelines. The absent site's last policy was restored, and merge
 An era names its history's last override. A site whose policy ends before that is left with an empty disk, unless both other sites worked until the override. If too few copies remain, the restore goes back to before the override, and says so. It costs that site's audit log, which an earlier `--at` still gives. An override that only release 0.4 shipped is still unknown.
 
 ## Tests
-`TestARightThatAnOverrideGaveUpIsNotRestored`, `TestASiteIsRestoredIfBothOthersWorkedUntilTheOverride`. `TestABackupThatSaysItIsCurrentRestores` now wants nothing that an override gave up.
+`TestARightThatAnOverrideGaveUpIsNotRestored`, `TestASiteIsRestoredIfBothOthersWorkedUntilTheOverride`. `TestABackupThatSaysItIsCurrentRestores` now wants nothing that an override gave up. Its seed 289 showed that the first form of the fix could lose seconds that had been restorable: see `TestLeavingASiteOutLosesNoTimeThatCouldBeRestored`.
