@@ -25,6 +25,7 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 - [Settings keep their order](settings.md): one version, one ID and one decision for five kinds of change, and a witness for each wall, share and revocation.
 - [Erasing a document](erasing.md): redacting the log in place, a legal hold that no erasure can beat, and scrubbing the store.
 - [A refill that lost history](whole-history.md): a learner that gave up too soon, and two sites that gave up their logs.
+- [Forks that a site has missed](forks.md): a record that every node sees, and timelines for a replaced voter.
 
 ## The text
 
@@ -59,6 +60,8 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 - [Reverts on sheets](reverts-on-sheets.md): following an author's edits through the index, and knowing what has been taken back already.
 - [One rule for plain rewrites](plain-rule.md): how a flat edit keeps notes and looks, how often it is wrong, and whether it says so.
 - [Formatting that races with a rewrite](raced-formatting.md): every replica notes the race, and any site can list what it cost.
+- [A race costs only its own lines](races-in-their-lines.md): how that check came to stop a real contract, and what replaced it.
+- [Listing what a conflict cannot show](clashes.md): moves, figures and copied words.
 - [Looks and registers](looks-and-registers.md): runs in the leaves, one stack of writes for paints and registers, and a paint that reaches without keeping its ends.
 - [Conflicts that last](conflicts.md): a symmetric rule for patches that meet, brackets that fold, what that costs, and what made it cheaper.
   **Partly replaced:** its claims, by [marks](conflict-marks.md).
@@ -138,6 +141,7 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 - [Scale](scale.md): the Firm load on many nodes, and spreading shards by load.
 - [The tail at sixteen](scale-tail.md): watchers' packets, checkpoints all at once, and who takes a dead node's hot shard.
 - [Peak's tail and its CPU](peak-tail.md): rarer collections, what did not help, and how far an edit is from its roofline.
+- [A backup that says it is current restores](backups-that-restore.md): nothing is overwritten, and a restore takes one history.
 
 ## What clients meet
 
@@ -172,6 +176,8 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 - [The editor states its result](editor-sheets.md): it holds the sheet around the screen, and words and structure travel in one request.
 - [Typing over words that a colleague has changed](typing-over-a-rival.md): a deletion on the older base makes it a conflict at every site.
 - [The editor on ProseMirror](editor-prosemirror.md): the flat text stays the state, gaps stand for what is not drawn, and a clause of 70,000 characters.
+- [Tentative settings](tentative-settings.md): a change that was never answered gives way.
+- [How the page sends a change](sending-changes.md): one mechanism for all but typing.
 
 ## Speed
 
@@ -232,6 +238,7 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 - [Trying security in one command](dev-secure.md): secure nodes behind plain proxies on loopback.
 - [Latency by route, and a dashboard](route-metrics.md): what is timed, and who may see it.
 - [Speed work that is held back](held-back.md): admission, the index of titles and a shorter tail wait for the last wrong answers.
+- [Peak on a real contract](real-contract-load.md): its file, its mix and its reviewers.
 
 ## Built, and not in the product
 

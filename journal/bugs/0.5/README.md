@@ -74,6 +74,7 @@ The [known issues](../../../docs/known-issues/README.md) list what is open. [The
 
 ## Raced formatting, and the cost of a real contract
 
+- [shared-credential](shared-credential.md): Peak collapsed when all its writers had one credential.
 - [LIMITS-1-to-3](LIMITS-1-to-3.md): The check of raced formatting stopped a real contract.
 - [DESIGN-2](DESIGN-2.md): A panic in the check of raced formatting ended all its races as clean.
 - [raced-look](raced-look.md): Raced formatting that was lost and not listed.
