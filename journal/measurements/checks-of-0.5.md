@@ -134,7 +134,7 @@ It staged and drew races of a formatting with a rewrite, and compared each with 
 | RACES-4, new | A cut, a wide formatting and then the paste are silent beside 150 other deletions, and listed beside 50. | `withoutPastCuts` in `core/structure/race` drops a cut that has not been pasted yet. 0.4 gave 151 items. | open |
 | RACES-5 | Centring a numbered clause is silent beside its cut and paste. | Only a line's first ID is a mark. Later properties are registers, which make no race. | open: `raced-style` |
 | RACES-6, new | A clean export at the formatting's own version passed for good. | Its item came only in a later edit. | mended in 4fd28eac |
-| RACES-7 | One request listed 1,271 needless items. | `mostCompared` bounds one check, and a race cannot be continued in the next. | open |
+| RACES-7 | One request listed 1,271 needless items. | `mostCompared` bounds one check, and a race cannot be continued in the next. | eased in 1c903de5: the bound is six times as large, and lines beyond it are still listed uncompared |
 
 RACES-4 and 5 have marked tests. For **RACES-7**, take 3,000 lines of 1 KB, and insert a line before each in separate edits. Then justify the whole text on the first base. There is no figure for 0.4.
 

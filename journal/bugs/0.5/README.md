@@ -110,7 +110,6 @@ These come from the checks of 51d006aa, and were not run again unless they have 
 | `FIRM-8` | Take a cursor with `matter=`. Edit a document of that matter, and refile it. | `filterOf` in `ops/follow/filter.go` goes by the matter at the time of reading. |
 | `typed-first` | In the page's model of retyping, 16 of 156 such races. | `web/src/sync/margin.ts`. Widen the conflict, or say `cut`. |
 | `symbol-letter` | It has a marked test. | `writing/symbols.go` in `formats/docx`. Record symbols by position. |
-| `contract-peak` | `quillmesh-lab bench peak`, on the fixed build. | Typed references took 20% of a node, since `findClauses` counts all paragraphs anew. To check took 18%. A move goes through all runs (`Plan.countUses`). |
 | `busy-restore` | At 256 MB under load, restore across 50,000 edits, or revert. | The plan is made anew for each retry, and `WithHistory` keeps its slot while it waits for the index. |
 
 **Leads that have no known issue,** since nobody has shown them on this build.
