@@ -21,14 +21,15 @@ const isChange = (request: Request) => request.method() !== "GET" && !/\/(cursor
 
 /** Takes over a computer's connection to every site. */
 async function connectionOf({ computer }: Person) {
-  const line = { loses: undefined as Loss | undefined, isDown: false, changes: 0 };
+  const line = { loses: undefined as Loss | undefined, isDown: false, changes: 0, delivered: undefined as unknown };
   await computer.route("**/v1/**", async (route) => {
     const { loses } = line;
     if (!line.isDown && isChange(route.request())) {
       line.changes++;
       line.loses = undefined;
-      if (loses === "after") await route.fetch();
-      line.isDown = !!loses;
+      line.isDown = !!loses; // At once, or the page would repeat a slow request at another site.
+      if (loses === "after") await (line.delivered = route.fetch());
+      if (loses) return route.abort().catch(() => {});
     }
     await (line.isDown ? route.abort() : route.continue()).catch(() => {});
   });
@@ -48,6 +49,7 @@ async function check(action: Action, scene: Scene, url: string, loss: Loss, canc
   Object.assign(line, { loses: loss === "before" ? undefined : loss, isDown: loss === "before" });
   await press();
   await eventually(async () => assert.ok(line.isDown));
+  await line.delivered;
   await says(loss === "before" ? "waiting" : "sent");
   assert.equal(await warnsOnLeaving(), !action.isKept);
   const isStopped = cancels && loss === "before";
