@@ -33,7 +33,8 @@ test("Find goes to a clause beyond the outline's first page", async (t) => {
   await ada.open(`${site.url}/d/long`);
   await ada.press("Control+f", "3");
   await ada.page.waitForSelector("text=Go to 3");
-  assert.deepEqual((await ada.page.textContent(".outline"))!.match(/Term|Fees|Law/g), ["Term", "Fees", "Law"]);
+  const headings = async () => (await ada.page.textContent(".outline"))!.match(/Term|Fees|Law/g);
+  await eventually(async () => assert.deepEqual(await headings(), ["Term", "Fees", "Law"]));
 });
 
 test("Find has the words that a note was given while it was open", async (t) => {
