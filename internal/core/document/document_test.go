@@ -231,6 +231,30 @@ func TestASlowDocumentLeavesTheLoopAndItsAuthorPays(t *testing.T) {
 	}
 }
 
+// A formatting of the whole text is such a merge. Peak's edits gather behind it, and are no slower for that.
+func TestOneSlowMergeCountsOnceInTheBacklog(t *testing.T) {
+	const slowMerge, gathered = 300 * time.Millisecond, 600
+	r := newRig(t, 1<<30)
+	r.apply("lease", "w:0", text.Patch{Insert: "words"})
+	r.read("lease")
+	for i := range gathered {
+		r.apply("lease", fmt.Sprint("alice:", i), text.Patch{Insert: "x"})
+	}
+	d := r.Get("lease")
+	mergeSlowly := func() {
+		r.finishMerge(d, &batch{changes: make([]text.Change, 1), times: []time.Duration{slowMerge}})
+	}
+	if mergeSlowly(); d.MergeBacklog() > slowMerge {
+		t.Errorf("one merge of %v makes a backlog of %v", slowMerge, d.MergeBacklog())
+	}
+	for range 19 {
+		mergeSlowly()
+	}
+	if d.MergeBacklog() < 18*slowMerge {
+		t.Errorf("twenty merges of %v make a backlog of only %v", slowMerge, d.MergeBacklog())
+	}
+}
+
 // Each merge here waits 100 ms for a processor, and then takes 20 µs.
 func TestWaitingForAProcessorIsNotHeldAgainstAnEdit(t *testing.T) {
 	r := newRig(t, 1<<30)

@@ -13,6 +13,10 @@ func lineEnds(source Source, from, to int) iter.Seq2[int, text.Look] {
 	switch s := source.(type) {
 	case frozen:
 		return s.text.LineEnds(s.version, from, to, FirstKey)
+	case live:
+		return s.doc.LineEnds(s.version, from, to, FirstKey)
+	case *metered:
+		return s.lineEnds(from, to)
 	case *draft:
 		return s.lineEnds(from, to)
 	case overlaid:

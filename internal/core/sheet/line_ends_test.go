@@ -1,6 +1,7 @@
 package sheet_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -11,7 +12,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
-// A frozen text finds its line feeds in place. A live one reads its words and its runs.
+// A text finds its line feeds in place. An overlaid sheet reads its words and its runs.
 func TestParagraphsAreTheSameHoweverTheyAreFound(t *testing.T) {
 	for seed := range uint64(10) {
 		r := rand.New(rand.NewPCG(seed, 3))
@@ -42,9 +43,37 @@ func TestParagraphsAreTheSameHoweverTheyAreFound(t *testing.T) {
 			same := func(a, b *sheet.Sheet) bool {
 				return slices.Equal(slices.Collect(a.Paragraphs(from, from+20_000)), slices.Collect(b.Paragraphs(from, from+20_000)))
 			}
-			if !same(frozen, live) || !same(plan.Sheet, planned) {
+			isSameMetered := false
+			live.Within(2*live.Len(), func(metered *sheet.Sheet) { isSameMetered = same(metered, live) })
+			if !same(frozen, live) || !same(live, live.Overlaid(func(int, int) []sheet.Span { return nil })) || !isSameMetered || !same(plan.Sheet, planned) {
 				t.Errorf("seed %d: the paragraphs from %d on differ", seed, from)
 			}
 		}
+	}
+}
+
+// Rival moves of a clause leave two lines with one ID, so a busy contract gathers such pairs.
+func TestAPropertyOfEveryLineCostsNoPassForEachSharedID(t *testing.T) {
+	const lines, pairs = 2000, 100
+	line := strings.Repeat("fee ", 25) + "\n"
+	s := sheettest.Start(func(p *sheet.Plan) {
+		p.Append(sheet.Words(strings.Repeat(line, lines), ""))
+		for i := range lines {
+			p.SetMark(i*len(line), sheet.NewMark(sheet.ID(fmt.Sprint("p", i%(lines-pairs))), ""))
+		}
+	})
+	base := sheet.Live(s.Docs[0], s.Docs[0].Version())
+	ids := map[sheet.ID]bool{}
+	isCheap := base.Within(20*base.Len(), func(base *sheet.Sheet) {
+		p := sheet.NewPlan(base, "ann:1", 1)
+		for i := range lines {
+			p.SetProperty(i*len(line), "list", "legal")
+		}
+		for paragraph := range p.Paragraphs(0, p.Len()-1) {
+			ids[paragraph.ID()] = true
+		}
+	})
+	if !isCheap || len(ids) != lines {
+		t.Errorf("within twenty passes: %t; %d lines have %d IDs", isCheap, lines, len(ids))
 	}
 }

@@ -46,6 +46,20 @@ func (m *metered) Runs(from, to int) iter.Seq[text.Run] {
 	}
 }
 
+// lineEnds counts the characters that it passes, and looks no further than it may.
+func (m *metered) lineEnds(from, to int) iter.Seq2[int, text.Look] {
+	return func(yield func(int, text.Look) bool) {
+		passed, to := max(from, 0), min(to, m.Len())
+		for end, look := range lineEnds(m.Source, passed, min(to, passed+m.left)) {
+			m.spend(end - passed + perItem)
+			if passed = end; !yield(end, look) {
+				return
+			}
+		}
+		m.spend(max(to-passed, 0))
+	}
+}
+
 func (m *metered) Pins(from, to int) iter.Seq[text.PlacedPin] {
 	return func(yield func(text.PlacedPin) bool) {
 		m.Source.Pins(from, to)(func(pin text.PlacedPin) bool {

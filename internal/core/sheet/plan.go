@@ -21,7 +21,9 @@ type Plan struct {
 	named int
 	// uses counts the paragraphs that answer to each ID. It is nil until it is needed.
 	uses map[ID]int
-	held []ID // see HoldPlace
+	// doubled has the ends of the lines with each ID that several have. It is nil until it is needed, and after any change that may move or add one.
+	doubled map[ID][]int
+	held    []ID // see HoldPlace
 
 	choosesPlaces bool
 }

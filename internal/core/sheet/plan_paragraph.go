@@ -1,8 +1,6 @@
 package sheet
 
 import (
-	"slices"
-
 	"quillmesh.dev/quillmesh/internal/core/text"
 )
 
@@ -80,7 +78,12 @@ func (p *Plan) partDoubles(id ID) {
 	if p.Uses(id) < 2 {
 		return
 	}
-	doubles := slices.DeleteFunc(slices.Collect(p.Paragraphs(0, p.Len())), func(line Paragraph) bool { return !line.Has(id) })
+	var doubles []Paragraph
+	for _, end := range p.endsWith(id) {
+		if line := p.ParagraphAt(end); line.Has(id) {
+			doubles = append(doubles, line)
+		}
+	}
 	for _, line := range doubles[1:] {
 		others := Mark(text.Look(line.Mark).With(idKeyPrefix+string(id), ""))
 		if others.ID() == "" || p.current(others) != others {
@@ -90,10 +93,34 @@ func (p *Plan) partDoubles(id ID) {
 	}
 }
 
+// endsWith gives the ends of the lines that share an ID, and perhaps of some that no longer do.
+// One pass finds those of every ID, since a request may set a property of all paragraphs.
+func (p *Plan) endsWith(id ID) []int {
+	if p.doubled == nil {
+		p.doubled = map[ID][]int{}
+		note := func(end int, mark Mark) {
+			for id := range mark.IDs() {
+				if p.uses[id] > 1 {
+					p.doubled[id] = append(p.doubled[id], end)
+				}
+			}
+		}
+		for end, look := range lineEnds(p.draft, 0, p.Len()) {
+			mark, _ := splitMark(look)
+			note(end, mark)
+		}
+		note(p.Len(), p.storedEnd())
+	}
+	return p.doubled[id]
+}
+
+// usualParagraph is in characters. It only saves a map from growing.
+const usualParagraph = 200
+
 // Uses counts the paragraphs that answer to an ID. The first call of a plan goes through the whole document.
 func (p *Plan) Uses(id ID) int {
 	if p.uses == nil {
-		p.uses = map[ID]int{}
+		p.uses = make(map[ID]int, p.Len()/usualParagraph)
 		p.countUses(0, p.Len(), 1)
 		p.noteUse(p.storedEnd(), 1)
 	}
@@ -104,9 +131,10 @@ func (p *Plan) countUses(from, to, sign int) {
 	if p.uses == nil {
 		return
 	}
-	for run := range p.draft.Runs(from, to) {
-		mark, _ := splitMark(run.Look)
-		p.noteUse(mark, sign*run.Length)
+	p.doubled = nil // Those characters are changing.
+	for _, look := range lineEnds(p.draft, from, to) {
+		mark, _ := splitMark(look)
+		p.noteUse(mark, sign)
 	}
 }
 
@@ -115,6 +143,9 @@ func (p *Plan) noteUse(mark Mark, n int) {
 		return
 	}
 	for id := range mark.IDs() {
-		p.uses[id] += n
+		uses := p.uses[id] + n
+		if p.uses[id] = uses; n > 0 && uses > 1 {
+			p.doubled = nil
+		}
 	}
 }

@@ -45,7 +45,7 @@ func (p *Plan) Redo(parts []Part) {
 		}
 	}
 	p.giveGains(moved, written, free)
-	p.uses = nil
+	p.uses, p.doubled = nil, nil
 }
 
 // redoPaint sets only the keys that are still as they were.

@@ -149,11 +149,14 @@ func (l *leaf) part(first, end int) *leaf {
 	if first == 0 && end == len(l.segments) {
 		return l
 	}
-	offset := 0
+	offset, size := 0, 0
 	for _, s := range l.segments[:first] {
 		offset += int(s.size)
 	}
-	part := newLeaf(l.segments[first:end], l.data[offset:], l.dots, borrowed)
+	for _, s := range l.segments[first:end] {
+		size += int(s.size)
+	}
+	part := newLeaf(l.segments[first:end], l.data[offset:][:size], l.dots, borrowed)
 	from := storedChars(l.segments[:first])
 	part.looks = l.looks.cut(from, from+part.stored)
 	part.pins.take(&l.pins, slotOf(from, 0), slotOf(from+part.stored, 0), -slotOf(from, 0))

@@ -121,14 +121,13 @@ func (l *leaf) all() iter.Seq2[*segment, []byte] {
 	}
 }
 
-func (f *Frozen) leafLength(l *leaf, v *versionSet) (n int) {
+func (f *Frozen) leafLength(l *leaf, v *versionSet) int {
 	if l.touched.allIn(v) {
 		return l.newest
 	}
-	for s, body := range l.all() {
-		n += f.lengthAt(v, l.dots, s, body)
-	}
-	return n
+	var w segmentWalk
+	w.passBefore(&f.metadata, l, v, math.MaxInt)
+	return w.count
 }
 
 // placedLeaf is a leaf, and the range of a version's text that it holds.

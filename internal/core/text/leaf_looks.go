@@ -87,14 +87,38 @@ func (l *leafLooks) unsharedBytes() (n int) {
 // A coat is what a stack does to the looks beneath it, at one version.
 type coat []assignment
 
-// coatAt has the value of each key that a version has written.
-func (ls layers) coatAt(v mesh.Vector) (c coat) {
+// coatAt has the value of each key that a version has written, up to the first that is unwanted, if any is.
+func (ls layers) coatAt(v mesh.Vector, firstUnwanted string) (c coat) {
 	for writes := range ls.byKey() {
+		if firstUnwanted != "" && writes[0].key >= firstUnwanted {
+			break
+		}
 		if heads := writes.headsAt(v); heads != nil {
 			c = append(c, assignment{key: writes[0].key, value: heads[0].Value})
 		}
 	}
 	return c
+}
+
+// coats has those that one read has lately needed. A wide paint leaves a few stacks that take turns all through a text.
+type coats struct {
+	painted       mesh.Vector
+	firstUnwanted string // the keys from this one on are left out, unless it is empty
+	stacks        [8]*stack
+	coats         [8]coat
+	made          int
+}
+
+func (cs *coats) of(s *stack) coat {
+	if s == nil {
+		return nil
+	}
+	i := slices.Index(cs.stacks[:], s)
+	if i < 0 {
+		i, cs.made = cs.made%len(cs.stacks), cs.made+1
+		cs.stacks[i], cs.coats[i] = s, s.layers.coatAt(cs.painted, cs.firstUnwanted)
+	}
+	return cs.coats[i]
 }
 
 func (c coat) over(look Look) Look {
@@ -123,7 +147,7 @@ func (s *stack) fold(settled mesh.Vector) (coat, *stack) {
 	if len(rest) == len(s.all()) {
 		return nil, s
 	}
-	return folded.coatAt(settled), stackOf(rest)
+	return folded.coatAt(settled, ""), stackOf(rest)
 }
 
 // foldPaints folds a leaf's settled paints into its looks, and returns the work done.

@@ -160,6 +160,21 @@ func (p *painter) paint(paint Paint, value *assignment) {
 	own := p.insertName()
 	for a, at := p.leafOf(&p.base, paint.From); at < paint.To; a = p.following(a) {
 		l, char := p.leafAt(a), 0
+		// Neighbours with one layer are stacked together, since an edited leaf has many segments.
+		var last struct {
+			from, to int
+			layer
+		}
+		stack := func(from, to int, next layer) {
+			if from == to {
+				return
+			}
+			if from != last.to || next != last.layer {
+				p.stack(a, last.from, last.to, last.layer)
+				last.from, last.layer = from, next
+			}
+			last.to = to
+		}
 		for s, body := range l.all() {
 			if at >= paint.To {
 				break
@@ -167,13 +182,14 @@ func (p *painter) paint(paint Paint, value *assignment) {
 			n := p.lengthAt(&p.base, l.dots, s, body)
 			if from, to := char+max(paint.From-at, 0), char+min(paint.To-at, n); from < to {
 				openTo := to - bit(paint.Reaches && at+n >= paint.To)
-				p.stack(a, from, openTo, layer{assignment: value, open: paint.Reaches})
-				p.stack(a, openTo, to, layer{assignment: value})
+				stack(from, openTo, layer{assignment: value, open: paint.Reaches})
+				stack(openTo, to, layer{assignment: value})
 			} else if paint.Reaches && at > paint.From {
-				p.stack(a, char, char+s.length(), layer{assignment: value, open: true, spared: l.dots[s.ins] == own})
+				stack(char, char+s.length(), layer{assignment: value, open: true, spared: l.dots[s.ins] == own})
 			}
 			at, char = at+n, char+s.length()
 		}
+		p.stack(a, last.from, last.to, last.layer)
 	}
 }
 

@@ -17,7 +17,7 @@ func (d *Doc) Runs(at mesh.Vector, from, to int) iter.Seq[Run] { return d.RunsAs
 func (d *Doc) RunsAsOf(at, later mesh.Vector, from, to int) iter.Seq[Run] {
 	return func(yield func(Run) bool) {
 		d.use(at)
-		q := runQuery{metadata: &d.metadata, version: versionSetOf(at), painted: later, at: max(from, 0), to: min(to, d.measureLen(at)), yield: yield}
+		q := runQuery{metadata: &d.metadata, version: versionSetOf(at), coats: coats{painted: later}, at: max(from, 0), to: min(to, d.measureLen(at)), yield: yield}
 		for q.at < q.to {
 			if a, start := d.leafOf(&q.version, q.at); !q.read(d.leafAt(a), start) {
 				return
@@ -36,7 +36,7 @@ func (f *Frozen) Runs(at mesh.Vector, from, to int) iter.Seq[Run] {
 func (f *Frozen) RunsAsOf(at, later mesh.Vector, from, to int) iter.Seq[Run] {
 	return func(yield func(Run) bool) {
 		f := f.holding(at)
-		q := runQuery{metadata: &f.metadata, version: versionSetOf(at), painted: later, at: max(from, 0), to: to, yield: yield}
+		q := runQuery{metadata: &f.metadata, version: versionSetOf(at), coats: coats{painted: later}, at: max(from, 0), to: to, yield: yield}
 		for l, start := range f.between(&q.version, q.at, to) {
 			if !q.read(l, start) {
 				return
@@ -50,67 +50,50 @@ func (f *Frozen) RunsAsOf(at, later mesh.Vector, from, to int) iter.Seq[Run] {
 type runQuery struct {
 	*metadata
 	version versionSet
-	painted mesh.Vector // the edits whose paints count
-	at, to  int         // what is left of the range
+	coats   coats
+	at, to  int // what is left of the range
 	yield   func(Run) bool
 	last    Run // it has not been yielded, since it may grow
-
-	stack *stack // the last that was met
-	coat  coat   // of that
-
-	// The last look holds for the stored characters of this leaf up to here. An edited leaf has many segments in one run.
-	lastEnd int
 }
 
 // read takes the leaf that holds q.at, and the leaf's offset.
 func (q *runQuery) read(l *leaf, start int) bool {
-	looks, char := l.looks.lists(), 0
-	q.lastEnd = 0
-	for s, body := range l.all() {
+	folded, stacks := runCursor[Look]{rest: l.looks.lists().folded}, runCursor[*stack]{rest: l.looks.lists().stacks}
+	runEnd := 0 // The last look holds for the stored characters up to here. An edited leaf has many segments in one run.
+	offset, char := 0, 0
+	for i := range l.segments {
+		s := &l.segments[i]
 		n := l.dots.plainLength(&q.version, s)
 		if s.needsFullCheck(n) {
-			n = q.lengthAt(&q.version, l.dots, s, body)
+			n = q.lengthAt(&q.version, l.dots, s, l.data[offset:])
 		}
-		if end := min(start+n, q.to); end > q.at {
-			if !q.readStored(&looks, char+q.at-start, char+end-start) {
-				return false
+		for end := min(start+n, q.to); q.at < end; {
+			from := char + q.at - start
+			if from >= runEnd {
+				paints, paintsEnd := stacks.advanceTo(from)
+				look, lookEnd := folded.advanceTo(from)
+				if runEnd = min(paintsEnd, lookEnd); !q.begin(q.coats.of(paints).over(look)) {
+					return false
+				}
 			}
-			if q.at = end; end == q.to {
-				break
-			}
+			length := min(end-q.at, runEnd-from)
+			q.last.Length, q.at = q.last.Length+length, q.at+length
 		}
-		start, char = start+n, char+s.length()
+		if q.at == q.to {
+			break
+		}
+		start, offset, char = start+n, offset+int(s.size), char+s.length()
 	}
 	return true
 }
 
-func (q *runQuery) readStored(looks *leafLooks, from, to int) bool {
-	if to <= q.lastEnd {
-		q.last.Length += to - from
-		return true
-	}
-	q.lastEnd = min(looks.stacks.endAt(to-1), looks.folded.endAt(to-1))
-	for end, s := range looks.stacks.between(from, to) {
-		if s != q.stack {
-			q.stack, q.coat = s, s.all().coatAt(q.painted)
-		}
-		for end, look := range looks.folded.between(from, end) {
-			if !q.add(Run{end - from, q.coat.over(look)}) {
-				return false
-			}
-			from = end
-		}
-	}
-	return true
-}
-
-func (q *runQuery) add(r Run) bool {
-	if r.Look == q.last.Look {
-		q.last.Length += r.Length
+// begin has the last run take further characters, which have a look.
+func (q *runQuery) begin(look Look) bool {
+	if look == q.last.Look {
 		return true
 	}
 	more := q.finish()
-	q.last = r
+	q.last = Run{Look: look}
 	return more
 }
 

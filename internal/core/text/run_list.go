@@ -160,3 +160,17 @@ func (l runList[T]) endAt(char int) int {
 	}
 	return math.MaxInt
 }
+
+// runCursor reads a list at characters that never fall.
+type runCursor[T comparable] struct{ rest runList[T] }
+
+// advanceTo gives a character's value, and the end of its run as endAt does.
+func (c *runCursor[T]) advanceTo(char int) (value T, end int) {
+	for len(c.rest) > 0 && int(c.rest[0].end) <= char {
+		c.rest = c.rest[1:]
+	}
+	if len(c.rest) == 0 {
+		return value, math.MaxInt
+	}
+	return c.rest[0].value, int(c.rest[0].end)
+}

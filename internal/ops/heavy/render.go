@@ -40,7 +40,8 @@ const (
 type cores struct{ queue *slots.FairQueue }
 
 // Large reads keep to a quarter of the cores, and leave the rest to edits. An old version can take minutes, so those have a quarter of their own.
-var Renderers, Replayers = quarterOfCores(), quarterOfCores()
+// So have the plans of edits, which must not wait behind readers.
+var Renderers, Replayers, planners = quarterOfCores(), quarterOfCores(), quarterOfCores()
 
 func quarterOfCores() cores { return cores{slots.NewFairQueue(max(1, runtime.GOMAXPROCS(0)/4))} }
 
@@ -154,10 +155,19 @@ func BodyPieces(e *text.Edit) []memory.Piece {
 
 // WithStructure counts the memory that some work on a document's structure takes.
 func (h *Work) WithStructure(ctx context.Context, mostBytes int, work func() []memory.Piece) error {
+	return h.withStructureOn(ctx, Renderers, mostBytes, work)
+}
+
+// WithPlan is WithStructure for the plan of an edit.
+func (h *Work) WithPlan(ctx context.Context, mostBytes int, work func() []memory.Piece) error {
+	return h.withStructureOn(ctx, planners, mostBytes, work)
+}
+
+func (h *Work) withStructureOn(ctx context.Context, c cores, mostBytes int, work func() []memory.Piece) error {
 	if largest := h.node.Answers().Largest(); mostBytes > 4*largest || memory.Held(ctx) > largest {
 		return problem.New(problem.TooLarge, "this node lacks the memory to go through this document's structure: split it, reject its longest suggestions, or have the operator raise --memory")
 	}
-	return h.Rendering(ctx, min(mostBytes/16, h.node.Answers().Largest()), mostBytes, work)
+	return h.RenderingOn(ctx, c, min(mostBytes/16, h.node.Answers().Largest()), mostBytes, work)
 }
 
 // PinsPiece counts an edit's pins for as long as it is on its way to the log.

@@ -151,7 +151,7 @@ func (o *Ops) withPlan(ctx context.Context, edit *docs.Edit, c Change, use func(
 				mostBytes += heavy.SheetBytes(source, versions[name])
 			}
 		}
-		return o.work.WithStructure(ctx, mostBytes, func() []memory.Piece {
+		return o.work.WithPlan(ctx, mostBytes, func() []memory.Piece {
 			p := base.Plan(edit.ID, r.KeyOf((*replica.Edit)(edit)))
 			var result operation.Result
 			result, refusal = operation.Apply(p, operation.Request{

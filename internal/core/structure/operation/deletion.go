@@ -34,7 +34,7 @@ func (p *planner) liftObjects(patches []Patch, pastes []*paste) [][]spared {
 }
 
 func (p *planner) goes(o sheet.Object, from, to int, isCut bool) bool {
-	content, line := p.Content(o.ID), p.base.ParagraphAt(o.At)
+	content, line := p.Content(o.ID), p.Base().ParagraphAt(o.At)
 	switch {
 	case from <= line.From && line.To < to:
 		return true
