@@ -56,6 +56,10 @@ func TestTheRealContractCostsWhatIsRecorded(t *testing.T) {
 				_, err := docx.ToCheck(t.Context(), s)
 				must(t, err)
 			}),
+			reading("to-check-page", func(s *sheet.Sheet) {
+				_, err := docx.FirstToCheck(t.Context(), s, s.Len()/8, func([]read.Item) bool { return true })
+				must(t, err)
+			}),
 		}
 	})
 }

@@ -81,7 +81,12 @@ func SameName(a, b string) bool { return reading.SameName(a, b) }
 
 // ToCheck lists what a person should check in a document, with what only its imported file shows.
 func ToCheck(ctx context.Context, s *sheet.Sheet) ([]read.Item, error) {
-	return reading.ToCheck(ctx, s)
+	return reading.ToCheck(ctx, s, s.Len(), nil)
+}
+
+// FirstToCheck gives only the items up to an offset, if isEnough is true of those. Otherwise it is ToCheck.
+func FirstToCheck(ctx context.Context, s *sheet.Sheet, upTo int, isEnough func([]read.Item) bool) ([]read.Item, error) {
+	return reading.ToCheck(ctx, s, upTo, isEnough)
 }
 
 // ImportedFile is the one from which a document came, or nil.

@@ -113,14 +113,22 @@ type ToCheck struct {
 	More  bool
 }
 
+// A long list fills a page within a short stretch, so a page is first sought in one part of so many. That is not worth it in a short text.
+const partsOfText, leastPart = 8, 16 << 10
+
 func (o *Ops) toCheckHere(ctx context.Context, q Query) (a Answer[ToCheck], err error) {
 	var items []read.Item
 	q.Checked = true
+	isOutside := func(it read.Item) bool { return it.At != nil && (*it.At < q.From || *it.At > q.To) }
 	a.Of, err = o.past.WithReading(ctx, q.Choice, func(ctx context.Context, r *replica.Reading) (err error) {
-		items, err = o.word.ToCheck(ctx, q.Doc, q.Caller, r)
+		length := r.Text.Len(r.At)
+		upTo := min(q.From, length) + max(length/partsOfText, leastPart)
+		items, err = o.word.FirstToCheck(ctx, q.Doc, q.Caller, r, upTo, func(first []read.Item) bool {
+			return len(slices.DeleteFunc(first, isOutside))-q.Skip > q.Limit
+		})
 		return err
 	})
-	items = slices.DeleteFunc(items, func(it read.Item) bool { return it.At != nil && (*it.At < q.From || *it.At > q.To) })
+	items = slices.DeleteFunc(items, isOutside)
 	items = items[min(q.Skip, len(items)):]
 	a.Found = ToCheck{append([]read.Item{}, items[:min(q.Limit, len(items))]...), len(items) > q.Limit}
 	for _, it := range a.Found.Items {

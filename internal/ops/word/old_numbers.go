@@ -14,9 +14,10 @@ import (
 // rememberedFiles is how many files' numbers a node keeps, since a large one takes a second to read.
 const rememberedFiles = 256
 
+func isUnjudged(it read.Item) bool { return it.Reason == read.Unjudged }
+
 // withoutComputed leaves out of a version's list To check the unjudged references whose numbers Word wrote.
 func (o *Ops) withoutComputed(ctx context.Context, doc, caller string, r *replica.Reading, items []read.Item) ([]read.Item, error) {
-	isUnjudged := func(it read.Item) bool { return it.Reason == read.Unjudged }
 	steps := append(negotiation{{}}, negotiationAt(r, r.At)...) // The first stands for the import.
 	for i, s := range slices.Backward(steps) {
 		if i > 0 && !s.isReply() || !slices.ContainsFunc(items, isUnjudged) {

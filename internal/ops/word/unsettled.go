@@ -3,6 +3,8 @@ package word
 import (
 	"cmp"
 	"context"
+	"math"
+	"slices"
 
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/core/structure/read"
@@ -35,10 +37,17 @@ func (o *Ops) checkSettled(ctx context.Context, doc, caller string, r *replica.R
 }
 
 // ToCheck gives that list of a version.
-func (o *Ops) ToCheck(ctx context.Context, doc, caller string, r *replica.Reading) (items []read.Item, failure error) {
+func (o *Ops) ToCheck(ctx context.Context, doc, caller string, r *replica.Reading) ([]read.Item, error) {
+	return o.FirstToCheck(ctx, doc, caller, r, math.MaxInt, nil)
+}
+
+// FirstToCheck gives only the items up to an offset, if isEnough is true of those. Otherwise it is ToCheck.
+func (o *Ops) FirstToCheck(ctx context.Context, doc, caller string, r *replica.Reading, upTo int,
+	isEnough func([]read.Item) bool) (items []read.Item, failure error) {
 	v := r.Open()
+	areEnoughSure := func(first []read.Item) bool { return isEnough(slices.DeleteFunc(slices.Clone(first), isUnjudged)) }
 	err := o.work.WithStructure(ctx, heavy.SheetBytes(r, v)+v.PackageBytes(), func() []memory.Piece {
-		items, failure = docx.ToCheck(ctx, v.Sheet())
+		items, failure = docx.FirstToCheck(ctx, v.Sheet(), upTo, areEnoughSure)
 		return nil
 	})
 	if err = cmp.Or(err, failure); err != nil {

@@ -99,17 +99,23 @@ func namesAnother(rest string, title func() string) bool {
 
 // MayBeAmong gives a test that is true of each label which one of some citations' numbers names, and of few others. It is much quicker than AsTyped.
 func MayBeAmong(numbers iter.Seq[string]) func(Label) bool {
-	all, has := strings.Join(slices.Collect(numbers), " "), map[string]bool{}
+	type ending struct {
+		list          *List
+		level, number int
+	}
+	all, mayBe := strings.Join(slices.Collect(numbers), " "), map[ending]bool{}
 	return func(l Label) bool {
 		if l.List == nil {
 			return false
 		}
-		l.latin = true
-		numeral := l.numeral(l.Level)
-		if _, isKnown := has[numeral]; !isKnown {
-			has[numeral] = strings.Contains(all, numeral)
+		own := ending{l.List, l.Level, int(l.numbers[l.Level])}
+		may, isKnown := mayBe[own]
+		if !isKnown {
+			l.latin = true
+			may = strings.Contains(all, l.numeral(l.Level)) || !strings.Contains(l.List.Levels[l.Level].Text, "%"+string(rune('1'+l.Level)))
+			mayBe[own] = may
 		}
-		return has[numeral] || !strings.Contains(l.List.Levels[l.Level].Text, "%"+string(rune('1'+l.Level)))
+		return may
 	}
 }
 

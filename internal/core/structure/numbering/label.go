@@ -140,8 +140,14 @@ func (l Label) numeral(level int) string {
 const longestLabel = 100
 
 // IsNumber is false of a bullet, and of a paragraph with no label.
-func (l Label) IsNumber() bool {
-	return l.List != nil && l.List.Levels[l.Level].Format != "bullet" && l.String() != ""
+func (l Label) IsNumber() bool { return l.number() != "" }
+
+// number is String, but empty for a bullet.
+func (l Label) number() string {
+	if l.List == nil || l.List.Levels[l.Level].Format == "bullet" {
+		return ""
+	}
+	return l.String()
 }
 
 // Context returns the label with more and more of those above it, as a reference writes them: "(i)", "(a)(i)", "1.1(a)(i)".
@@ -149,11 +155,11 @@ func (l Label) IsNumber() bool {
 func (l Label) Context(here Label) (forms []string, tooShort int) {
 	written, shared := "", l.sharedLevels(here)
 	for l.Level >= 0 && len(written) < longestLabel {
-		if l.IsNumber() {
+		if own := l.number(); own != "" {
 			if l.Level >= shared {
 				tooShort = len(forms)
 			}
-			written = joinLabels(l.String(), written)
+			written = joinLabels(own, written)
 			forms = append(forms, written)
 		}
 		template := l.List.Levels[l.Level].Text

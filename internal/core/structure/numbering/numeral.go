@@ -35,10 +35,12 @@ func Numeral(n int, format string) string {
 	return cmp.Or(inScript(n, format), strconv.Itoa(n))
 }
 
+var romanLetters = strings.Fields("M CM D CD C XC L XL X IX V IV I")
+
 func roman(n int) string {
 	values := []int{1000, 900, 500, 400, 100, 90, 50, 40, 10, 9, 5, 4, 1}
 	var b strings.Builder
-	for i, letters := range strings.Fields("M CM D CD C XC L XL X IX V IV I") {
+	for i, letters := range romanLetters {
 		b.WriteString(strings.Repeat(letters, n/values[i]))
 		n %= values[i]
 	}

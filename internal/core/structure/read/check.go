@@ -6,10 +6,10 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
-	"quillmesh.dev/quillmesh/internal/core/text"
 )
 
 // Item is one thing on the list To check. A person confirms, places or removes it.
@@ -69,21 +69,27 @@ const longestText = 1000
 
 // ToCheck goes through the whole document. It gives the items in the text's order, and then those that are loose.
 // It does not quote the words of a hidden object, since agents read the list.
-func (d *Document) ToCheck() []Item { return d.ToCheckWith(nil, nil) }
+func (d *Document) ToCheck() []Item { return d.ToCheckWith(d.Sheet.Len(), nil, nil) }
 
-// ToCheckWith is given what a caller has found in the imported file's XML. A doubt is listed until a person confirms it.
-func (d *Document) ToCheckWith(doubts []Item, unrecorded []Unrecorded) []Item {
-	doubts = slices.DeleteFunc(slices.Concat(doubts, d.listFieldsToCheck()), func(it Item) bool {
+// ToCheckWith gives the start of that list: the items up to an offset, or all of it if that is the text's end.
+// It is given what a caller has found in the imported file's XML. A doubt is listed until a person confirms it.
+func (d *Document) ToCheckWith(upTo int, doubts []Item, unrecorded []Unrecorded) []Item {
+	end := d.endOfRanges(upTo)
+	doubts = slices.DeleteFunc(slices.Concat(doubts, d.listFieldsToCheck(upTo)), func(it Item) bool {
 		return d.Sheet.Value(confirmationOf(it.ID)) != ""
 	})
 	for i := range doubts {
 		doubts[i].State = sheet.Unsure.String()
 	}
-	items := slices.Concat(doubts, d.fieldsToCheck(), d.unrecordedToCheck(unrecorded), d.objectsToCheck(), d.LinesToCheck(), d.CitationsToCheck(), d.formattingToCheck(), d.clashesToCheck())
-	for _, words := range d.HiddenWords() {
+	items := slices.Concat(doubts, d.fieldsToCheck(end), d.unrecordedToCheck(unrecorded), d.objectsToCheck(end), d.LinesToCheck(),
+		d.citingUpTo(end).toCheck(), d.formattingToCheck(), d.clashesToCheck())
+	for _, words := range d.hiddenWordsUpTo(end) {
 		items = append(items, d.itemOn(words.From, words.To, Item{ID: HiddenID(words), Kind: vocab.Hidden, Reason: InText}))
 	}
 	offsetOf := func(it Item) int { return *cmp.Or(it.At, new(math.MaxInt)) }
+	if upTo < d.Sheet.Len() {
+		items = slices.DeleteFunc(items, func(it Item) bool { return offsetOf(it) > upTo })
+	}
 	slices.SortStableFunc(items, func(a, b Item) int { return cmp.Compare(offsetOf(a), offsetOf(b)) })
 	listed := map[string]bool{}
 	return append([]Item{}, slices.DeleteFunc(items, func(it Item) bool {
@@ -91,6 +97,15 @@ func (d *Document) ToCheckWith(doubts []Item, unrecorded []Unrecorded) []Item {
 		listed[it.ID] = true
 		return isRepeat
 	})...)
+}
+
+// endOfRanges is the end of the first paragraph, from that with an offset on, beyond which no range goes on.
+func (d *Document) endOfRanges(offset int) int {
+	i := d.IndexAt(offset)
+	for vocab.HasRanges(d.Sheet.LookAt(d.paragraphs[i].To)) {
+		i++
+	}
+	return d.paragraphs[i].To
 }
 
 func (d *Document) itemOn(from, to int, it Item) Item {
@@ -102,9 +117,9 @@ func (d *Document) itemOn(from, to int, it Item) Item {
 // Any more are listed as Uncomputed.
 const mostContents = 20
 
-func (d *Document) fieldsToCheck() (items []Item) {
+func (d *Document) fieldsToCheck(end int) (items []Item) {
 	compared := 0
-	for _, f := range d.AllFields() {
+	for _, f := range d.fieldsUpTo(end) {
 		it := Item{ID: string(f.ID), Kind: f.Kind, Reason: f.Reason, Value: f.proposal}
 		if f.Reason == Unjudged {
 			it.Bookmark = f.bookmark
@@ -143,11 +158,14 @@ func (d *Document) fieldsToCheck() (items []Item) {
 // cursorBookmark is where Word's caret was when it saved the file.
 const cursorBookmark = "_GoBack"
 
-func (d *Document) objectsToCheck() (items []Item) {
+func (d *Document) objectsToCheck(end int) (items []Item) {
 	all := d.Sheet.AllObjects()
-	hasWords := d.rangesWithWords(all)
+	withWords := sync.OnceValue(func() map[sheet.ID]bool { return d.rangesWithWords(all) })
 	for _, o := range all {
-		content := d.Sheet.Content(o.ID)
+		if end < d.Sheet.Len() && (!o.State.IsPlaced() || o.At > end) {
+			continue
+		}
+		content := d.Content(o.ID)
 		kind := content.Get(vocab.KindKey)
 		it := Item{ID: string(o.ID), Kind: kind, State: o.State.String(), Edit: o.By, Reason: Moved}
 		hasRivals := content.Get(vocab.SliceKey) != "" && len(d.Sheet.RivalContents(o.ID)) > 0 || content.Get(vocab.RivalsKey) != ""
@@ -157,8 +175,6 @@ func (d *Document) objectsToCheck() (items []Item) {
 		}
 		hasRivals = hasRivals || len(vocab.Clashes(d.Sheet, content)) > 0
 		switch {
-		case hasWords[o.ID]:
-			continue
 		case hasRivals && (o.State == sheet.Firm || !vocab.IsShown(kind)):
 			it.State, it.Reason = sheet.Unsure.String(), Rivals
 		case o.State.IsPlaced() && d.wasRemoved(o.ID):
@@ -174,6 +190,9 @@ func (d *Document) objectsToCheck() (items []Item) {
 			f := describe(vocab.Range{}, content)
 			it.Kind, it.Text = f.Kind, cmp.Or(content.Get(vocab.TextKey), f.Target)
 		case !vocab.IsShown(kind):
+			continue
+		}
+		if !vocab.IsShown(kind) && withWords()[o.ID] {
 			continue
 		}
 		if o.State.IsPlaced() {
@@ -196,18 +215,15 @@ func (d *Document) objectsToCheck() (items []Item) {
 // rangesWithWords has those whose words are in the text, or in hidden words that are there or on the list.
 func (d *Document) rangesWithWords(objects []sheet.Object) map[sheet.ID]bool {
 	hasWords := map[sheet.ID]bool{}
-	note := func(look text.Look) {
-		for id := range vocab.RangesIn(look) {
-			hasWords[id] = true
-		}
-	}
-	for span := range d.Sheet.Spans(0, d.Sheet.Len()) {
-		note(span.Look)
+	for _, r := range d.rangesUpTo(d.Sheet.Len()) {
+		hasWords[r.ID] = true
 	}
 	for _, o := range objects {
-		if content := d.Sheet.Content(o.ID); content.Get(vocab.KindKey) == vocab.Hidden {
+		if content := d.Content(o.ID); content.Get(vocab.KindKey) == vocab.Hidden {
 			for _, run := range vocab.SliceOf(content).Runs {
-				note(run.Look)
+				for id := range vocab.RangesIn(run.Look) {
+					hasWords[id] = true
+				}
 			}
 		}
 	}

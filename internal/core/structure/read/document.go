@@ -28,6 +28,11 @@ type Document struct {
 	labels      []numbering.Label
 	byID        map[sheet.ID]int
 	defs        map[property.Def]property.Props
+	contents    map[sheet.ID]sheet.Props
+	removed     map[sheet.ID]bool
+	ranges      upToAnOffset[vocab.Range]
+	objects     upToAnOffset[sheet.Object]
+	byCaption   map[string][]int
 	landmarks   *landmarks
 	typed       *citing
 	autoNumbers map[int]string
@@ -52,6 +57,42 @@ func (d *Document) Paragraphs() []sheet.Paragraph {
 		d.paragraphs = sheet.Collect(d.Sheet.Paragraphs(0, d.upTo))
 	}
 	return d.paragraphs
+}
+
+// upToAnOffset keeps the last list that was read from the text's start, since the checks of a document each want the same.
+type upToAnOffset[T any] struct {
+	end    int
+	isRead bool
+	list   []T
+}
+
+func (u *upToAnOffset[T]) get(end int, read func(from, to int) []T) []T {
+	if !u.isRead || u.end != end {
+		*u = upToAnOffset[T]{end, true, read(0, end)}
+	}
+	return u.list
+}
+
+// ObjectsUpTo gives those that are placed, in the text's order. The caller must not change them.
+func (d *Document) ObjectsUpTo(offset int) []sheet.Object {
+	return d.objects.get(offset, d.Sheet.Objects)
+}
+
+func (d *Document) rangesUpTo(end int) []vocab.Range {
+	return d.ranges.get(end, func(from, to int) []vocab.Range { return vocab.Ranges(d.Sheet, from, to) })
+}
+
+// Content is the sheet's, but looks each up only once.
+func (d *Document) Content(id sheet.ID) sheet.Props {
+	content, isKnown := d.contents[id]
+	if !isKnown {
+		if d.contents == nil {
+			d.contents = map[sheet.ID]sheet.Props{}
+		}
+		content = d.Sheet.Content(id)
+		d.contents[id] = content
+	}
+	return content
 }
 
 // IndexAt is the index of the paragraph that holds an offset.
@@ -206,9 +247,11 @@ func (d *Document) Sections() []vocab.PlacedSection {
 
 // HiddenWords returns the ranges of the text that Word would hide, by their own look, its style, or their paragraph's.
 // Those were hidden before format 12, or have been given such a style since. None has a \n.
-func (d *Document) HiddenWords() (hidden []sheet.Span) {
+func (d *Document) HiddenWords() []sheet.Span { return d.hiddenWordsUpTo(d.Sheet.Len()) }
+
+func (d *Document) hiddenWordsUpTo(end int) (hidden []sheet.Span) {
 	all, i := d.Paragraphs(), 0
-	for span := range d.Sheet.Spans(0, d.Sheet.Len()) {
+	for span := range d.Sheet.Spans(0, end) {
 		for all[i].To < span.From {
 			i++
 		}

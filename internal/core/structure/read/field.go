@@ -53,7 +53,9 @@ const Reference = "reference"
 const anyPlace = "*"
 
 // Fields returns those of some whole paragraphs, the outer first, with what each reference should now read.
-func (d *Document) Fields(from, to int) []Field { return d.fieldsOf(d.Sheet, from, to, nil) }
+func (d *Document) Fields(from, to int) []Field {
+	return d.fieldsOf(d.Sheet, vocab.Ranges(d.Sheet, from, to), nil)
+}
 
 // FieldsIn is Fields for the text of a note, whose references read as if they stood at its mark.
 func (d *Document) FieldsIn(note sheet.Object) []Field {
@@ -64,14 +66,14 @@ func (d *Document) fieldsIn(note sheet.Object, slice sheet.Slice) []Field {
 	if !slices.ContainsFunc(slice.Runs, func(run text.Run) bool { return vocab.HasRanges(run.Look) }) {
 		return nil
 	}
-	fields := d.fieldsOf(slice.Open(), 0, slice.Len(), &note)
+	fields := d.fieldsOfNote(slice.Open(), note)
 	content := d.Sheet.Content(note.ID)
 	if content.Get(vocab.RepliedKey) == "" || !slices.ContainsFunc(fields, func(f Field) bool { return f.Reason == Reworded }) {
 		return fields
 	}
 	// The other side saw a reference with its present number. So, as in the body, their changes around it leave it following its clause.
 	before, wasInItsSetting := vocab.WithoutChanges(vocab.SliceOf(content)), map[sheet.ID]bool{}
-	for _, f := range d.fieldsOf(before.Open(), 0, before.Len(), &note) {
+	for _, f := range d.fieldsOfNote(before.Open(), note) {
 		wasInItsSetting[f.ID] = f.IsInItsSetting()
 	}
 	for i, f := range fields {
@@ -84,10 +86,15 @@ func (d *Document) fieldsIn(note sheet.Object, slice sheet.Slice) []Field {
 }
 
 // AllFields returns those of the text, and then those of its notes, its text boxes and its headers.
-func (d *Document) AllFields() []Field {
-	fields := d.Fields(0, d.Sheet.Len())
+func (d *Document) AllFields() []Field { return d.fieldsUpTo(d.Sheet.Len()) }
+
+// fieldsUpTo leaves out those of the text and of its notes that lie beyond an offset, which no range may cross.
+func (d *Document) fieldsUpTo(end int) []Field {
+	fields := d.fieldsOf(d.Sheet, d.rangesUpTo(end), nil)
 	for _, note := range d.allLandmarks().notes {
-		fields = append(fields, d.FieldsIn(note.Object)...)
+		if note.At <= end {
+			fields = append(fields, d.FieldsIn(note.Object)...)
+		}
 	}
 	for _, id := range d.Sheet.Named(vocab.BoxName) {
 		if place := d.Sheet.Place(id); place.State.IsPlaced() {
@@ -100,10 +107,14 @@ func (d *Document) AllFields() []Field {
 	return fields
 }
 
-func (d *Document) fieldsOf(story *sheet.Sheet, from, to int, note *sheet.Object) (fields []Field) {
-	for _, r := range vocab.Ranges(story, from, to) {
-		if content := d.Sheet.Content(r.ID); vocab.IsListedRange(content.Get(vocab.KindKey)) {
-			fields = append(fields, describe(r, content))
+func (d *Document) fieldsOfNote(story *sheet.Sheet, note sheet.Object) []Field {
+	return d.fieldsOf(story, vocab.Ranges(story, 0, story.Len()), &note)
+}
+
+func (d *Document) fieldsOf(story *sheet.Sheet, ranges []vocab.Range, note *sheet.Object) (fields []Field) {
+	for _, r := range ranges {
+		if content := d.Content(r.ID); vocab.IsListedRange(content.Get(vocab.KindKey)) {
+			fields = sheet.Append(fields, describe(r, content))
 		}
 	}
 	paragraphAt := story.ParagraphAt

@@ -92,7 +92,7 @@ func (d *Document) Locate(bookmark sheet.Object) (t Target, found bool) {
 		return t, false
 	}
 	t = Target{Bookmark: bookmark, At: bookmark.At}
-	line, id := d.ParagraphAt(bookmark.At), sheet.ID(d.Sheet.Content(bookmark.ID).Get(vocab.ParagraphKey))
+	line, id := d.ParagraphAt(bookmark.At), sheet.ID(d.Content(bookmark.ID).Get(vocab.ParagraphKey))
 	isPlaced := bookmark.State.IsPlaced()
 	namesLine := isPlaced && line.Has(id) || bookmark.State == sheet.Firm && bookmark.At == line.From && vocab.File("").Source(line.Mark) == 0
 	if !namesLine && id != "" {

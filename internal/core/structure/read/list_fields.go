@@ -50,10 +50,10 @@ func (d *Document) countParagraph(counters *numbering.Counters, index int, list 
 }
 
 // listFieldsToCheck has the first field with each code, since a document may have hundreds that are alike.
-func (d *Document) listFieldsToCheck() (items []Item) {
+func (d *Document) listFieldsToCheck(upTo int) (items []Item) {
 	isSeen := map[string]bool{}
-	for _, o := range d.Sheet.Objects(0, d.Sheet.Len()) {
-		content := d.Sheet.Content(o.ID)
+	for _, o := range d.ObjectsUpTo(upTo) {
+		content := d.Content(o.ID)
 		code := vocab.CodeOf(content)
 		if !numbering.CountsWithList(code) || isSeen[code] {
 			continue

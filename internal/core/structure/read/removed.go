@@ -61,5 +61,11 @@ func isAmong(char int, spans []sheet.Span) bool {
 }
 
 func (d *Document) wasRemoved(id sheet.ID) bool {
-	return d.Sheet.Value(vocab.RemovedPrefix+string(id)) != ""
+	if d.removed == nil {
+		d.removed = map[sheet.ID]bool{}
+		for key := range d.Sheet.Values(vocab.RemovedPrefix) {
+			d.removed[sheet.ID(key[len(vocab.RemovedPrefix):])] = true
+		}
+	}
+	return d.removed[id]
 }

@@ -30,9 +30,10 @@ const longestCaption = 102
 // citing has a document's typed references, and the indexes of its numbered paragraphs.
 type citing struct {
 	*Document
-	citations           []numbering.Citation
-	byNumber, byCaption map[string][]int
-	listed              []sheet.ID // unless it is nil, the paragraphs have not been read, and the indexes are of these
+	citations []numbering.Citation
+	end       int // up to which those were sought
+	byNumber  map[string][]int
+	listed    []sheet.ID // unless it is nil, the paragraphs have not been read, and the indexes are of these
 }
 
 // idOf is "" if the clause with an index has none.
@@ -43,55 +44,89 @@ func (c citing) idOf(i int) sheet.ID {
 	return c.paragraphs[i].ID()
 }
 
-func (d *Document) citing() *citing {
-	if d.typed != nil {
-		return d.typed
+func (d *Document) citing() *citing { return d.citingUpTo(d.Sheet.Len()) }
+
+// citingUpTo has the references up to the end of a paragraph, and the clauses of the whole text.
+func (d *Document) citingUpTo(end int) *citing {
+	if d.typed == nil {
+		d.typed = &citing{Document: d, end: -1}
 	}
-	c := &citing{Document: d, byCaption: map[string][]int{}}
-	d.typed = c
-	if !slices.ContainsFunc(d.allLabels(), numbering.Label.IsNumber) {
+	c := d.typed
+	if c.end == end || !slices.ContainsFunc(d.allLabels(), numbering.Label.IsNumber) {
 		return c
 	}
-	whole := d.Sheet.Text(0, d.Sheet.Len())
-	c.citations = slices.DeleteFunc(numbering.Citations(whole, titleOf(d.Sheet)), func(cited numbering.Citation) bool { return isInField(d.Sheet, cited) })
-	if len(c.citations) == 0 {
-		return c
+	c.end, c.citations = end, d.outsideFields(numbering.Citations(d.Sheet.Text(0, end), titleOf(d.Sheet)), end)
+	if len(c.citations) > 0 && c.byNumber == nil {
+		c.indexNumbers(func(numbering.Label) bool { return true })
 	}
-	for i, number := range c.indexNumbers(func(numbering.Label) bool { return true }) {
-		var line string
-		line, whole, _ = strings.Cut(whole, "\n")
-		if number != "" {
-			start, _ := sheet.CutRunes(line, longestCaption)
-			caption := numbering.CaptionOf(start)
-			c.byCaption[caption] = append(c.byCaption[caption], i)
-		}
-	}
-	delete(c.byCaption, "")
 	return c
 }
 
-// indexNumbers fills byNumber with the wanted labels, and returns each paragraph's.
-func (c *citing) indexNumbers(isWanted func(numbering.Label) bool) []string {
-	numbers := make([]string, len(c.allLabels()))
+// indexNumbers fills byNumber with the wanted labels.
+func (c *citing) indexNumbers(isWanted func(numbering.Label) bool) {
 	c.byNumber = map[string][]int{}
-	for i, label := range c.labels {
+	for i, label := range c.allLabels() {
 		if !isWanted(label) {
 			continue
 		}
 		for _, name := range c.namesOf(i) {
-			numbers[i], c.byNumber[name] = cmp.Or(numbers[i], name), append(c.byNumber[name], i)
+			c.byNumber[name] = append(c.byNumber[name], i)
 		}
 	}
-	return numbers
+}
+
+// captionOf is that of the paragraph with an index.
+func (c citing) captionOf(i int) string {
+	p := c.paragraphs[i]
+	return numbering.CaptionOf(c.Sheet.Text(p.From, min(p.To, p.From+longestCaption)))
+}
+
+// withCaption gives the indexes of the numbered paragraphs that have a reference's. It reads the start of them all, but only once.
+func (c citing) withCaption(cited numbering.Citation) []int {
+	caption := numbering.CaptionOf(cited.Caption)
+	if caption == "" {
+		return nil
+	}
+	if c.byCaption == nil {
+		c.Document.byCaption = map[string][]int{}
+		for i := range c.labels {
+			if c.numberOf(i) != "" {
+				own := c.captionOf(i)
+				c.byCaption[own] = append(c.byCaption[own], i)
+			}
+		}
+	}
+	return c.byCaption[caption]
+}
+
+// outsideFields takes citations that lie in order, before an offset.
+func (d *Document) outsideFields(all []numbering.Citation, end int) []numbering.Citation {
+	if len(all) == 0 {
+		return nil
+	}
+	ranges, reached := d.rangesUpTo(end), 0
+	return slices.DeleteFunc(all, func(cited numbering.Citation) bool {
+		for ; len(ranges) > 0 && ranges[0].From <= cited.From; ranges = ranges[1:] {
+			if ranges[0].To > cited.From && isComputing(d.Content(ranges[0].ID)) {
+				reached = max(reached, ranges[0].To)
+			}
+		}
+		return cited.From < reached
+	})
 }
 
 func isInField(s *sheet.Sheet, cited numbering.Citation) bool {
 	for id := range vocab.RangesIn(s.LookAt(cited.From)) {
-		if content := s.Content(id); vocab.CodeOf(content) != "" && !vocab.IsLink(content) {
+		if isComputing(s.Content(id)) {
 			return true
 		}
 	}
 	return false
+}
+
+// isComputing is true of the content of a field whose words nobody has typed.
+func isComputing(content sheet.Props) bool {
+	return vocab.CodeOf(content) != "" && !vocab.IsLink(content)
 }
 
 func (c citing) numberOf(i int) string { return numbering.BareNumber(c.labels[i].AsTyped()) }
@@ -108,8 +143,9 @@ func (c citing) named(cited numbering.Citation) (number string, clauses []int, h
 		number = number[:strings.LastIndex(number, "(")]
 	}
 	all := c.byNumber[number][:min(len(c.byNumber[number]), mostNamesakes)]
+	caption := numbering.CaptionOf(cited.Caption)
 	for _, i := range all {
-		if _, found := slices.BinarySearch(c.byCaption[numbering.CaptionOf(cited.Caption)], i); found {
+		if caption != "" && c.captionOf(i) == caption {
 			clauses = append(clauses, i)
 		}
 	}
@@ -326,8 +362,9 @@ func (d *Document) ConfirmCitation(p *sheet.Plan, at int) {
 }
 
 // CitationsToCheck gives the typed references whose clauses have other numbers, or have gone. Their IDs hold for this version only.
-func (d *Document) CitationsToCheck() (items []Item) {
-	c := d.citing()
+func (d *Document) CitationsToCheck() []Item { return d.citing().toCheck() }
+
+func (c *citing) toCheck() (items []Item) {
 	for _, cited := range c.citations {
 		number, meant, isWrong := c.meant(cited)
 		if !isWrong || len(number) <= cited.Implied { // The citation before has that number, and is listed.
@@ -337,7 +374,7 @@ func (d *Document) CitationsToCheck() (items []Item) {
 		if len(meant) == 1 && !cited.IsRelative() && !cited.IsOfSchedule && numbering.IsCitable(c.numberOf(meant[0])) {
 			it.Value, it.TargetAt = c.numberOf(meant[0]), &c.paragraphs[meant[0]].From
 		}
-		items = append(items, d.itemOn(cited.From, min(cited.To(), cited.From+len(number)-cited.Implied), it))
+		items = append(items, c.itemOn(cited.From, min(cited.To(), cited.From+len(number)-cited.Implied), it))
 	}
 	return items
 }
@@ -355,7 +392,7 @@ func (c citing) meant(cited numbering.Citation) (number string, clauses []int, i
 	if len(recorded) == 0 && cited.IsRelative() {
 		return number, nil, false
 	} else if len(recorded) == 0 {
-		clauses = c.byCaption[numbering.CaptionOf(cited.Caption)]
+		clauses = c.withCaption(cited)
 		return number, clauses, len(clauses) > 0
 	}
 	for _, id := range recorded[1:] {

@@ -35,15 +35,15 @@ var Differences = map[string]string{
 	partlyHidden:     "Word hides some rows or columns whose words are in the text",
 }
 
-func doubtsIn(doc *read.Document) (items []read.Item) {
+func doubtsIn(doc *read.Document, upTo int) (items []read.Item) {
 	for _, kept := range doc.Catalog.Kept() {
 		if how := Differences[kept.What]; how != "" {
 			words, id := fmt.Sprintf("%s (%d): %s", kept.What, kept.Count, how), read.UnrecordedPrefix+vocab.Fingerprint(kept.What)
 			items = append(items, read.Item{ID: id, Kind: "file", At: new(0), Text: words, Reason: read.Unread})
 		}
 	}
-	for _, o := range doc.Sheet.Objects(0, doc.Sheet.Len()) {
-		content := doc.Sheet.Content(o.ID)
+	for _, o := range doc.ObjectsUpTo(upTo) {
+		content := doc.Content(o.ID)
 		if kind := content.Get(vocab.KindKey); vocab.IsShown(kind) {
 			if agreed, proposed, isTracked := wordingsOf(content.Get(markup.KeyXML), wordfile.StylesOf(doc.Catalog)); isTracked {
 				items = append(items, read.Item{ID: string(o.ID), Kind: kind, At: &o.At, Text: agreed, Value: proposed, Reason: read.Tracked})

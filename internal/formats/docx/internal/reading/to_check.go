@@ -18,13 +18,20 @@ import (
 const AllRecordedKey = "references"
 
 // ToCheck gives that list, with the doubts and the references that only the imported file's XML has.
-func ToCheck(ctx context.Context, s *sheet.Sheet) ([]read.Item, error) {
+// If isEnough is true of the items up to an offset, it gives only those, and reads far less.
+func ToCheck(ctx context.Context, s *sheet.Sheet, upTo int, isEnough func([]read.Item) bool) (_ []read.Item, err error) {
 	doc := read.Open(s)
-	if !doc.Catalog.IsImported() || s.Value(AllRecordedKey) != "" {
-		return doc.ToCheckWith(doubtsIn(doc), nil), nil
+	var unrecorded []read.Unrecorded
+	if doc.Catalog.IsImported() && s.Value(AllRecordedKey) == "" {
+		unrecorded, err = unrecordedIn(ctx, doc)
+		err = cmp.Or(ctx.Err(), err)
 	}
-	unrecorded, err := unrecordedIn(ctx, doc)
-	return doc.ToCheckWith(doubtsIn(doc), unrecorded), cmp.Or(ctx.Err(), err)
+	if upTo < s.Len() {
+		if items := doc.ToCheckWith(upTo, doubtsIn(doc, upTo), unrecorded); isEnough(items) {
+			return items, err
+		}
+	}
+	return doc.ToCheckWith(s.Len(), doubtsIn(doc, s.Len()), unrecorded), err
 }
 
 func unrecordedIn(ctx context.Context, doc *read.Document) (all []read.Unrecorded, err error) {
