@@ -20,18 +20,18 @@ var (
 	errIndexRemade = problem.New(problem.Behind, "this site is indexing this document's history afresh: try again, or at another site")
 )
 
-// WithHistory runs some heavy work of the caller's. That includes the wait for the index.
+// WithHistory runs some heavy work of the caller's. It takes a slot only once the index is ready, so that a wait for that holds up none of the caller's other work.
 func (h *Work) WithHistory(ctx context.Context, caller string, request replica.History, work func(context.Context, *service.Past, *history.Reader) error) (asOf time.Time, err error) {
 	ctx, cancel := context.WithTimeout(memory.WithOwner(ctx, caller), node.ReadWithin)
 	defer cancel()
+	a, err := h.node.Ask(ctx, mesh.ShardOf(request.Doc), &request)
+	if err != nil {
+		return asOf, node.InTime(err)
+	}
 	freeSlot, err := h.TakeSlot(ctx, caller)
 	defer freeSlot()
 	if err != nil {
 		return asOf, err
-	}
-	a, err := h.node.Ask(ctx, mesh.ShardOf(request.Doc), &request)
-	if err != nil {
-		return asOf, node.InTime(err)
 	}
 	asOf = h.node.TimeOf(a.Past.FreshAt)
 	a.Past.Stopped = ctx.Err

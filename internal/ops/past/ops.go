@@ -16,6 +16,7 @@ type Ops struct {
 	reviews *reviews.Ops
 
 	replays replays
+	plans   keptPlans
 }
 
 func New(n *node.Runtime, work *heavy.Work, d *docs.Ops, r *reviews.Ops) *Ops {

@@ -97,13 +97,17 @@ func (o *Ops) hasEditOfFormat8(ctx context.Context, r Restoration) (found bool, 
 // makeRestore makes the same edit for every copy of a request.
 func (o *Ops) makeRestore(ctx context.Context, r Restoration) (docs.Ack, error) {
 	edit := docs.Edit{Doc: r.Doc, ID: r.ID, Base: r.Base, Author: r.Author, Reason: r.Reason, Digest: docs.Digest(r.Base, r.Version)}
-	return o.docs.Write(ctx, edit, func(edit *docs.Edit) error {
-		err := o.planRestore(ctx, r, edit)
+	ack, err := o.docs.Write(ctx, edit, func(edit *docs.Edit) error {
+		err := o.plans.plan(r, edit, func() error { return o.planRestore(ctx, r, edit) })
 		if len(edit.Patches) == 0 {
 			edit.Patches = []docs.Patch{{}}
 		}
 		return err
 	})
+	if err == nil || problem.IsRefusal(err) {
+		o.plans.forget(r)
+	}
+	return ack, err
 }
 
 // planRestore gives an edit its body.
