@@ -41,6 +41,16 @@ test("composing over a selection with a suggestion in it leaves none of its firs
   assert.equal(await doc.text(), "契約");
 });
 
+test("a composition that begins before the page has heard from its site is saved as it goes", async (t) => {
+  const { doc, bo, compose } = await open(t, "一丁丂七丄");
+  await bo.page.route(/\/watch/, () => {}); // The request waits until the route is removed.
+  await bo.reload();
+  await bo.select("一丁");
+  await compose("k", "ka");
+  await bo.page.unrouteAll();
+  await eventually(async () => assert.equal(await doc.text(), "一丁ka丂七丄"));
+});
+
 test("words that arrive while the composing tab is hidden are kept", async (t) => {
   const { doc, bo, compose, finish, endsAs } = await open(t, "一丁丂七丄");
   await bo.select("一丁");

@@ -76,7 +76,7 @@ export class Doc {
     for (let next; (next = (await this.suggestions()).find(({ state }) => state === "pending"));) await this.review.accept(next.id);
   }
 
-  /** Resolves once the page's stream is live. */
+  /** Resolves once the page's stream is open. The page may not have read from it yet. */
   async openFor(t: TestContext, name: "Ada" | "Bo") {
     const proxy = await startProxy();
     const person = await Person.arrive(browser, name, proxy.url);

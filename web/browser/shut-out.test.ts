@@ -34,7 +34,9 @@ test("with security on", async (t) => {
     const person = await (tabOf?.newTab() ?? Person.arrive(browser, "ignored"));
     await person.page.goto(urls[0] + path);
     await signIn(person, credential);
-    if (path.startsWith("/d/")) await person.page.waitForFunction(() => document.title.includes("Secret"));
+    // The title and the text are fetched side by side, so either may be shown first.
+    const isShown = () => document.title.includes("Secret") && document.querySelector(".ProseMirror p");
+    if (path.startsWith("/d/")) await person.page.waitForFunction(isShown);
     return person;
   }
   async function holdsNothing(person: Person): Promise<void> {

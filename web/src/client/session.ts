@@ -273,7 +273,7 @@ export class Session {
 
   /** The view changes only here and in `recover`, together with the Sync, so the two always agree when a key is pressed. */
   private flush(): void {
-    if (this.host.busy?.()) return this.host.schedule(() => this.flush());
+    if (this.host.busy?.()) return this.waitForView();
     const changes: Change[][] = [];
     const cursors: Cursor[] = [];
     for (const event of this.queue.splice(0)) {
@@ -291,6 +291,13 @@ export class Session {
     this.host.show(changes.flat(), []);
     for (const cursor of cursors) this.host.cursor?.(cursor);
     if (!this.sync.unsaved) this.keep();
+    this.advance();
+  }
+
+  /** Statuses that follow no change need not wait with the rest. Until a stream's first is heard, nothing is sent. */
+  private waitForView(): void {
+    for (let next; (next = this.queue[0])?.type === "status"; this.queue.shift()) this.noteStatus(next.data);
+    if (this.queue.length > 0) this.host.schedule(() => this.flush());
     this.advance();
   }
 

@@ -1,0 +1,14 @@
+# first-composition: a composition that began in a page's first moments was not saved until it ended
+
+Status: fixed.
+
+**How it showed.** A whole run of the tests failed by chance: in `composing-law.test.ts`, the cluster never got an input method's first letters. With the browser slowed three to seven times, it showed in 4 of about 50 tries.
+
+**Cause.** A session sends nothing until it has heard its stream's first status. Events wait while an input method composes, so that the view stays still, and the status waited with them. The letters were in the draft, and the page said "Saving…", so nothing was lost.
+
+**Fix.** Statuses that follow no change are taken at once, since they change no view. It costs nothing.
+
+**Test.** "a composition that begins before the page has heard from its site is saved as it goes", which holds the stream back until the composition has begun.
+
+**The same run's other failure was the test's.** `shut-out.test.ts` pressed its first key once the title was shown. The title and the text are fetched side by side, so the key could come before the editor. It now waits for both. We found that by reading, and did not stage it.
+We first blamed ProseMirror's timer after a focus, which used to undo a key's move. Our version no longer does.
