@@ -78,6 +78,9 @@ func (j *job) run(cores []int, processors int) result {
 	process := exec.Command(words[0], words[1:]...)
 	process.Dir, process.Stdout, process.Stderr = dir, logFile, logFile
 	process.Env = append(environment(), fmt.Sprint("GOMAXPROCS=", processors))
+	if j.pkg != nil && onlyComputes(j.pkg.dir) {
+		process.Env = append(process.Env, "GOGC=300") // Their heaps are small, and collecting them took up to half their time.
+	}
 	began := time.Now()
 	r := result{job: j, err: process.Run(), seconds: time.Since(began).Seconds()}
 	if state := process.ProcessState; state != nil {

@@ -78,7 +78,9 @@ var declared = []rule{
 	these(shared(1.25, 1), `^web/browser/`),
 
 	// These use every core that they can get.
-	these(computes(4), `^\w+ internal/check/(sim|model) `, `^lint$`, `^\w+ internal/core/text Test(AgreesWithModel|BatchesAgreeWithApply)$`),
+	these(computes(4), `^plain internal/check/sim `, `^\w+ internal/check/model `, `^lint$`),
+	// These may too, but mostly wait for their slowest seed.
+	these(need{cores: lane, busy: 1.75, parallel: 4, yields: true}, `^race internal/check/sim `, `^\w+ internal/core/text Test(AgreesWithModel|BatchesAgreeWithApply)$`),
 }
 
 func needOf(t test, clustered, long bool) need {
