@@ -101,6 +101,7 @@ func (o *benchOptions) addFlags(cmd *cobra.Command) {
 	flags.IntVar(&o.Lab.Nodes, "nodes", 0, "nodes a site in the local cluster (default: the scenario's)")
 	flags.Int64Var(&o.Lab.PoolLimit, "pool-limit", 0, "its pool (default: ample, unless the scenario is about the limit)")
 	flags.IntVar(&o.Lab.Bandwidth, "bandwidth", 0, "the `bytes` a second that each of its sites can receive (default: no limit)")
+	flags.DurationVar(&o.Lab.Jitter, "jitter", 0, "lengthen each way between its sites by up to this `duration`, drawn anew every 100 ms")
 	// --secure measures a cluster as it is deployed: TLS took an acknowledgement from 84.1 to 84.7 ms, and a restart from 0.80-0.89 to 1.11-1.12
 	// s. Off because most published figures are without it; turn it on to judge a time limit. See journal/decisions/security.md.
 	flags.BoolVar(&o.Lab.Secure, "secure", false, "run it with TLS and credentials")
@@ -116,8 +117,8 @@ func (o *benchOptions) complete() (err error) {
 	if len(o.delays) != 3 {
 		return errors.New("--delays takes three durations, such as 40ms,80ms,120ms")
 	}
-	if min(o.Rate, float64(o.Duration), float64(o.Age), float64(o.Size), float64(o.Watchers), float64(o.RangeWatchers), float64(o.Batch), float64(o.Connections)) < 0 {
-		return errors.New("--rate, --duration, --age, --size, --watchers, --range-watchers, --batch and --connections cannot be negative")
+	if min(o.Rate, float64(o.Duration), float64(o.Age), float64(o.Size), float64(o.Watchers), float64(o.RangeWatchers), float64(o.Batch), float64(o.Connections), float64(o.Lab.Jitter)) < 0 {
+		return errors.New("--rate, --duration, --age, --size, --watchers, --range-watchers, --batch, --connections and --jitter cannot be negative")
 	}
 	if o.Part < 0 || o.Part >= o.Parts {
 		return errors.New("--part counts from 0, and must be below --parts")

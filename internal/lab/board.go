@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"os"
 	"os/exec"
@@ -27,14 +28,15 @@ type pair struct{ From, To string }
 
 // An order does to its wires whatever is set.
 type order struct {
-	Wires []pair
-	Lay   *time.Duration // Make them, with this delay.
-	Share int            // Give them so many bytes a second in all, before they carry anything.
-	Proxy string         // Carry connections along the one wire, to this address.
-	Cut   *Cut
-	Extra *time.Duration
-	Snag  *[]byte // Stop each connection where it carries these bytes, or none if they are empty.
-	Late  bool    // Ask how late the board has run.
+	Wires  []pair
+	Lay    *time.Duration // Make them, with this delay.
+	Jitter time.Duration  // Let each one's delay wander by up to so much more, before they carry anything.
+	Share  int            // Give them so many bytes a second in all, before they carry anything.
+	Proxy  string         // Carry connections along the one wire, to this address.
+	Cut    *Cut
+	Extra  *time.Duration
+	Snag   *[]byte // Stop each connection where it carries these bytes, or none if they are empty.
+	Late   bool    // Ask how late the board has run.
 }
 
 // A reading is the state of an order's wires afterwards.
@@ -52,6 +54,9 @@ func (b *board) obey(o order) (r reading) {
 			b.wires[p] = newWire(*o.Lay)
 		}
 		w := b.wires[p]
+		if o.Jitter > 0 {
+			w.jitter = jitter{o.Jitter, rand.Uint64()}
+		}
 		if o.Share > 0 {
 			w.narrow = shared
 		}

@@ -61,9 +61,10 @@ type Config struct {
 
 	Memory memory.Size // each node's budget; its own default if zero
 
-	Delays       *Delays // Standard if nil; &Delays{} for none
-	Bandwidth    int     // the bytes a second that a site can receive from both others together; no limit if zero
-	DirectInSite bool    // no proxies between the nodes of one site: cheaper, but those links cannot be cut
+	Delays       *Delays       // Standard if nil; &Delays{} for none
+	Jitter       time.Duration // each way between two sites is longer by up to so much, drawn anew every 100 ms
+	Bandwidth    int           // the bytes a second that a site can receive from both others together; no limit if zero
+	DirectInSite bool          // no proxies between the nodes of one site: cheaper, but those links cannot be cut
 	// Carrier is a command that calls CarryLinks. Without one the links run in this process, and are late whenever it is busy.
 	Carrier []string
 

@@ -34,7 +34,7 @@ func (c *Cluster) addLinks() error {
 		}
 	}
 	for _, site := range Sites {
-		c.board.obey(order{Wires: wires(c.Except(c.Site(site)), c.Site(site)), Share: c.config.Bandwidth})
+		c.board.obey(order{Wires: wires(c.Except(c.Site(site)), c.Site(site)), Share: c.config.Bandwidth, Jitter: c.config.Jitter})
 	}
 	for _, from := range c.Nodes {
 		for _, to := range c.Except(Group{from}) {

@@ -9,6 +9,7 @@ import (
 // A wire is one direction of the link between two nodes. All their connections share its fate.
 type wire struct {
 	base    time.Duration
+	jitter  jitter
 	narrow  *bottleneck // nil if there is no limit
 	extra   atomic.Int64
 	carried atomic.Int64
@@ -24,7 +25,10 @@ func newWire(delay time.Duration) *wire {
 	return &wire{base: delay, changed: make(chan struct{}), dialled: map[*session]bool{}}
 }
 
-func (w *wire) delay() time.Duration     { return w.base + time.Duration(w.extra.Load()) }
+func (w *wire) delay() time.Duration {
+	return w.base + w.jitter.at(time.Now()) + time.Duration(w.extra.Load())
+}
+
 func (w *wire) slow(extra time.Duration) { w.extra.Store(int64(extra)) }
 
 func (w *wire) isCut() bool {
