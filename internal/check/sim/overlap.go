@@ -3,6 +3,8 @@ package sim
 import (
 	"io"
 	"time"
+
+	"quillmesh.dev/quillmesh/internal/node/loop"
 )
 
 // overlap runs a process's cycles as a busy node's workers do, but with any timing, and a number of workers that changes at random.
@@ -13,11 +15,32 @@ type overlap struct {
 
 // RunWithOverlaps is Run with four shards, whose cycles overlap. It returns how many began beside another.
 func RunWithOverlaps(seed uint64, trace io.Writer) (overlapped int, err error) {
-	setup := drawSetup(seed%2*payloadSeeds + seed)
-	setup.Overlaps, setup.AllShards, setup.Docs = true, false, append(setup.Docs[:1:1], docIn[1:4]...)
-	w := NewWorld(seed, setup, trace)
+	w := NewWorld(seed, drawOverlaps(seed), trace)
 	_, err = w.runSeed(seed)
 	return w.overlapped, err
+}
+
+// RunWithRounds is RunWithOverlaps with rounds that come and go, as on a busy node. It returns how many cycles began while there were rounds.
+func RunWithRounds(seed uint64, trace io.Writer) (inRounds int, err error) {
+	setup := drawOverlaps(seed)
+	setup.Rounds = true
+	w := NewWorld(seed, setup, trace)
+	_, err = w.runSeed(seed)
+	return w.inRounds, err
+}
+
+func drawOverlaps(seed uint64) Setup {
+	setup := drawSetup(seed%2*payloadSeeds + seed)
+	setup.Overlaps, setup.AllShards, setup.Docs = true, false, append(setup.Docs[:1:1], docIn[1:4]...)
+	return setup
+}
+
+func (w *World) rounds() loop.Rounds {
+	rounds := loop.StandardRounds
+	if w.setup.Rounds {
+		rounds.RatePerMillisecond = 2
+	}
+	return rounds
 }
 
 func (p *process) beginCycle() {
@@ -30,6 +53,9 @@ func (p *process) beginCycle() {
 	}
 	if o.running++; o.running > 1 {
 		w.overlapped++
+	}
+	if p.loop.Round() > 0 {
+		w.inRounds++
 	}
 	cycle := p.loop.NewCycle()
 	p.inCycle = true

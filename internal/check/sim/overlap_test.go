@@ -19,6 +19,17 @@ func TestSeedsWithOverlappingCycles(t *testing.T) {
 	})
 }
 
+func TestSeedsWithRounds(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, *seeds/40, func(seed uint64, trace io.Writer) error {
+		inRounds, err := RunWithRounds(seed, trace)
+		if err == nil && inRounds == 0 {
+			return errors.New("the loops had no rounds")
+		}
+		return err
+	})
+}
+
 func TestNodeGroupsWithOverlappingCycles(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, (*groupSeeds+3)/4, func(seed uint64, trace io.Writer) error {

@@ -39,6 +39,7 @@ type World struct {
 	auditor   pool.Auditor
 
 	overlapped int // cycles that began beside another of their process
+	inRounds   int // cycles that began while their loop had rounds
 
 	network
 	oracle
@@ -79,6 +80,7 @@ type Setup struct {
 	Branches     bool     // the format that has them is on
 	Upgrades     bool     // a newer format is turned on during the faults
 	Overlaps     bool     // cycles take time, and several run at once
+	Rounds       bool     // with those, input waits for rounds even at the low rates of a run
 	Limit        int64
 	Period       time.Duration
 	Tuning       replica.Tuning

@@ -68,7 +68,7 @@ func (c *Cycle) holdNext(woken bool, now mesh.Instant) *Slot {
 			*next = 0
 		}
 		p := &l.places[*next]
-		if p.held || p.woken != woken || !woken && p.dueAt > now {
+		if p.held || p.woken != woken || p.dueAt > now && (!woken || l.rounds.length > 0) {
 			*next++
 			continue
 		}
@@ -111,14 +111,19 @@ func (c *Cycle) letGo() time.Duration {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, s := range c.held {
-		p := &l.places[s.index]
-		p.held, p.slow, p.dueAt = false, s.slow, min(p.dueAt, s.timerAt)
+		p, timerAt := &l.places[s.index], s.timerAt
+		if timerAt > c.now {
+			timerAt = l.rounds.next(timerAt)
+		}
+		p.held, p.slow, p.dueAt = false, s.slow, min(p.dueAt, timerAt)
+		p.applied, s.applied = p.applied+s.applied, 0
 		if s.released {
 			l.remove(s)
 		}
 	}
 	clear(c.held)
 	c.held = c.held[:0]
+	l.rounds.measure(l.places, c.now)
 	first := c.now.Add(longestSleep)
 	for i := range l.places {
 		if p := &l.places[i]; !p.held {

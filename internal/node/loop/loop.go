@@ -1,8 +1,8 @@
 // Package loop runs all of a node's replicas in cycles, on as few goroutines as the load needs.
 //
 // In a cycle, each replica that has input or a due timer takes one step, those with input first. What the steps wrote
-// then goes to the disk in one commit, and what they sent leaves in one burst. There is no fixed
-// tick: a cycle begins as soon as there is work, and work gathers only while the loop or the disk is busy.
+// then goes to the disk in one commit, and what they sent leaves in one burst. A cycle begins
+// as soon as there is work, unless the node is busy: see Rounds.
 //
 // Cycles may overlap. A cycle holds each replica that it visits until it ends, and the others pass over that one.
 // So no replica belongs to a goroutine, and a busy one is soon alone in its cycles.
@@ -35,6 +35,8 @@ type Environment interface {
 	Background(Task)
 	// Wake has a cycle begin soon.
 	Wake()
+	// WakeAt has a cycle begin at an instant. A later call may replace an earlier one.
+	WakeAt(mesh.Instant)
 }
 
 // Task is one of a replica's jobs, as an Environment sees it.
@@ -80,22 +82,26 @@ type Loop struct {
 	mu                   sync.Mutex
 	places               []place
 	nextWoken, nextTimed int // the indexes in places at which a cycle's two passes go on
+	rounds               rounds
 }
 
 // place says when a replica is due. Every cycle looks through them all, so they lie side by side.
 type place struct {
-	slot  *Slot
-	dueAt mesh.Instant // when it was first woken or given an event, or else its timer
-	woken bool         // it has input
-	held  bool         // by a cycle
-	slow  bool         // its last step took longer than a cycle should
+	slot    *Slot
+	dueAt   mesh.Instant // for its first input or event, or else its timer
+	applied int          // entries, since the rounds were measured
+	woken   bool         // it has input
+	held    bool         // by a cycle
+	slow    bool         // its last step took longer than a cycle should
 }
 
 // longestSleep is how long a loop with no replicas sleeps.
 const longestSleep = time.Minute
 
 // New returns a loop with no replicas.
-func New(env Environment) *Loop { return &Loop{env: env, commits: commits{env: env}} }
+func New(env Environment, r Rounds) *Loop {
+	return &Loop{env: env, commits: commits{env: env}, rounds: rounds{Rounds: r}}
+}
 
 // Add gives a replica its first step in the next cycle.
 func (l *Loop) Add(r Replica, owner Owner) *Slot {
