@@ -93,6 +93,9 @@ func (b *body) Read(p []byte) (int, error) {
 	defer b.endWait() // Our caller's own pauses are not the node's silence.
 	n, err := b.stream.Read(p)
 	b.isAtRest = b.isWatch && n > 0 && p[n-1] == '\n'
+	if b.isAtRest {
+		b.client.standBy(b.node)
+	}
 	return n, err
 }
 

@@ -47,7 +47,7 @@ type Config struct {
 	// Patience is the longest wait for one node's answer. A node that has died, frozen or been cut off is left within a second, if another is ready.
 	// The default is just over the 5 seconds within which a node answers everything. A large request also gets the time to send it.
 	Patience time.Duration
-	// HTTP replaces the default HTTP client, and then CA and VerifyNode are not used. Redirects are never followed.
+	// HTTP replaces the default HTTP client. Then CA and VerifyNode are not used, and no connection is opened in advance. Redirects are never followed.
 	HTTP *http.Client
 }
 
@@ -57,6 +57,8 @@ type Client struct {
 	credential string
 	patience   time.Duration
 	lookout    *lookout.Lookout
+	dialsAhead bool // see standby.go
+	made       time.Time
 	batchers   map[string]*batcher    // by node
 	name       atomic.Pointer[string] // the credential's, once known
 
@@ -72,7 +74,7 @@ const usualPatience = 6 * time.Second
 
 // New checks the configuration. It does not connect yet.
 func New(config Config) (*Client, error) {
-	c := &Client{credential: config.Credential, patience: config.Patience,
+	c := &Client{credential: config.Credential, patience: config.Patience, made: time.Now(),
 		writer: config.Writer, marks: map[string]mark{}, shortcuts: map[string]shortcut{}, batchers: map[string]*batcher{}}
 	if c.patience == 0 {
 		c.patience = usualPatience
@@ -97,7 +99,7 @@ func New(config Config) (*Client, error) {
 		if err != nil {
 			return nil, err
 		}
-		c.http = &http.Client{Transport: transport}
+		c.http, c.dialsAhead = &http.Client{Transport: transport}, strings.HasPrefix(addresses[0], "https:")
 	}
 	// No node redirects, and a request that is sent on to another path may erase something else.
 	c.http.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
@@ -107,7 +109,7 @@ func New(config Config) (*Client, error) {
 
 func newTransport(ca []byte, verify func(tls.ConnectionState) error, patience time.Duration) (*http.Transport, error) {
 	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, ForceAttemptHTTP2: true,
-		MaxIdleConnsPerHost: 256, IdleConnTimeout: 30 * time.Second, TLSClientConfig: &tls.Config{VerifyConnection: verify}}
+		MaxIdleConnsPerHost: 256, IdleConnTimeout: idleFor, TLSClientConfig: &tls.Config{VerifyConnection: verify}}
 	// Under HTTP/2 a request that is given up leaves its connection to the next, so only a ping ends one that has gone silent.
 	// The ping may queue behind a megabyte of a request, for which a node allows 16 seconds.
 	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: patience, PingTimeout: 3 * patience}

@@ -1,10 +1,6 @@
 package client
 
-import (
-	"context"
-	"slices"
-	"time"
-)
+import "context"
 
 // A shortcut says that one node passes a document's requests on to another of its site.
 type shortcut struct{ from, to string }
@@ -15,11 +11,15 @@ func (c *Client) pickFor(doc string) string {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	s := c.shortcuts[doc]
-	works := func(n node) bool { return n.url == s.to && time.Since(n.failed) > avoidFor }
-	if s.from == nearest && slices.ContainsFunc(c.nodes, works) {
-		return s.to
+	owner := c.nodeAt(s.to)
+	if s.from != nearest || owner == nil || owner.failedLately() {
+		return nearest
 	}
-	return nearest
+	if c.dialsAhead && !owner.isConnected() && c.nodeAt(nearest).isConnected() { // The hop is quicker than a handshake with a busy node.
+		c.dialAhead(owner)
+		return nearest
+	}
+	return s.to
 }
 
 // learnOwner takes in the owner that a node's answer has named. One that names none has the document itself.

@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"net/url"
 	"path"
+	"slices"
 	"strings"
 	"time"
 
@@ -27,8 +28,20 @@ import (
 const avoidFor = 10 * time.Second
 
 type node struct {
-	url    string
-	failed time.Time
+	url     string
+	failed  time.Time
+	heard   time.Time // when it last answered, so that a connection to it is open
+	dialled time.Time // when it was last asked only for that
+}
+
+func (n *node) failedLately() bool { return time.Since(n.failed) <= avoidFor }
+
+// nodeAt needs the client's lock. It returns nil for a URL that the client was not given.
+func (c *Client) nodeAt(url string) *node {
+	if i := slices.IndexFunc(c.nodes, func(n node) bool { return n.url == url }); i >= 0 {
+		return &c.nodes[i]
+	}
+	return nil
 }
 
 // pick returns the nearest node that has not failed lately, or else the one that failed longest ago.
@@ -37,7 +50,7 @@ func (c *Client) pick() string {
 	defer c.mu.Unlock()
 	best := c.nodes[0]
 	for _, n := range c.nodes {
-		if time.Since(n.failed) > avoidFor {
+		if !n.failedLately() {
 			return n.url
 		}
 		if n.failed.Before(best.failed) {
@@ -191,6 +204,7 @@ func (c *Client) open(ctx context.Context, node string, r request) (*body, error
 		return nil, fmt.Errorf("%s: %w", node, readError(response).explainIfTooOld(request.URL.Path))
 	}
 	c.lookout.Heard(node)
+	c.standBy(node)
 	return b, nil
 }
 

@@ -188,7 +188,7 @@ func (r *run) seed(ctx context.Context, s *site, i, size int) error {
 	// All the drafts share one credential, so a large one may be refused until the small ones are done.
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Minute)
 	defer cancel()
-	c, err := r.clientOf(s.senders[i/r.Parts/3%len(s.senders)])
+	c, err := r.clientOf(s.senders[i/r.Parts/3%len(s.senders)], i)
 	if err != nil {
 		return err
 	}
@@ -209,13 +209,12 @@ func (r *run) seed(ctx context.Context, s *site, i, size int) error {
 
 func firstDraft(doc, size int) string { return prose.New(uint64(doc + 1)).Contract(size) }
 
-// clientOf returns a client that prefers one node, and stays at its site.
-func (r *run) clientOf(l *sender) (*client.Client, error) {
+// clientOf returns a client that prefers one node, and stays at its site. Clients with different turns fall back on different neighbours.
+func (r *run) clientOf(l *sender, turn int) (*client.Client, error) {
 	urls := []string{l.url}
-	for _, other := range l.site.senders {
-		if other != l {
-			urls = append(urls, other.url)
-		}
+	others := slices.DeleteFunc(slices.Clone(l.site.senders), func(other *sender) bool { return other == l })
+	for i := range others {
+		urls = append(urls, others[(turn+i)%len(others)].url)
 	}
 	return client.New(client.Config{URLs: urls, Credential: r.Credential, HTTP: r.http})
 }
@@ -234,7 +233,7 @@ func (r *run) attach(ctx context.Context, doc *document) error {
 		if !r.AnyNode {
 			doc.owners[m.site.index].Store(r.ownerOf(ctx, doc, m.site))
 		}
-		c, err := r.clientOf(doc.sender(m.site))
+		c, err := r.clientOf(doc.sender(m.site), doc.index/r.Parts)
 		if err != nil {
 			return err
 		}

@@ -41,7 +41,7 @@ func (r *run) setPace(p pace) {
 	for _, s := range r.homes {
 		rate, _ := p.at(s.index)
 		for _, l := range s.senders {
-			l.warm(8 + int(1.25*rate*r.floor(s, nil).Seconds())/len(s.senders)/r.Parts)
+			l.warm(r.connectionsFor(s, rate))
 		}
 	}
 	r.pace.Store(&p)

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"slices"
 	"strings"
@@ -47,7 +48,7 @@ func (r *run) connect(targets []Site) error {
 			return errors.New("the CA holds no PEM certificate")
 		}
 	}
-	r.http = &http.Client{Transport: newTransport(config)}
+	r.http = &http.Client{Transport: newTransport(config, r.freeConnection)}
 	for i, target := range targets {
 		s, err := r.newSite(i, target, config)
 		if err != nil {
@@ -94,6 +95,31 @@ func (r *run) newSite(index int, target Site, config *tls.Config) (s *site, err 
 		}
 	}
 	return s, nil
+}
+
+func (s *site) hasSoundNode() bool {
+	return slices.ContainsFunc(s.senders, func(l *sender) bool { return !l.failedLately() })
+}
+
+// freeConnection returns nil unless a connection to the address is open and free.
+func (r *run) freeConnection(address string) net.Conn {
+	for _, s := range r.sites {
+		for _, l := range s.senders {
+			if l.address == address {
+				return l.lend()
+			}
+		}
+	}
+	return nil
+}
+
+// connectionsFor is how many each of a site's nodes needs from us. With neighbours, that is enough for the edits and watchers of one that fails.
+func (r *run) connectionsFor(s *site, rate float64) int {
+	inFlight, nodes := rate*r.floor(s, nil).Seconds()/float64(r.Parts), len(s.senders)
+	if nodes == 1 {
+		return 8 + int(1.25*inFlight)
+	}
+	return 8 + (int(2*inFlight)+len(r.docs)/r.Parts/nodes)/(nodes-1)
 }
 
 func (r *run) delay(a, b *site) time.Duration { return r.Delays[a.index][b.index] }

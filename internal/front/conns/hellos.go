@@ -11,7 +11,8 @@ import (
 )
 
 // inOrderFor is how long a hello may have waited, and still go before newer ones from its source.
-const inOrderFor = time.Second
+// A client waits for longer than that, so a rush that ends within it costs nobody more than its turn.
+const inOrderFor = 3 * time.Second
 
 // hellos gives a few slots to the handshakes that wait for them. It is safe for concurrent use.
 //

@@ -69,6 +69,28 @@ func TestACrowdOfHandshakesCostsOnlyTheExcess(t *testing.T) {
 	})
 }
 
+// A neighbour of a node that has failed gets a rush, and then nearly as many as it can serve. Those must not keep overtaking the rush.
+func TestARushOfHandshakesThatEndsInTimeIsServedInOrder(t *testing.T) {
+	behindHandshakes(t, func(t *testing.T, dial func(time.Duration) bool) {
+		const rush, rate = 2 * handshakeRate, handshakeRate * 9 / 10
+		var clients sync.WaitGroup
+		var late atomic.Int64
+		for i := range rush + 5*rate {
+			clients.Go(func() {
+				if !dial(2500 * time.Millisecond) {
+					late.Add(1)
+				}
+			})
+			if i >= rush {
+				time.Sleep(time.Second / rate)
+			}
+		}
+		if clients.Wait(); late.Load() > 0 {
+			t.Errorf("%d clients waited for over 2.5 s, though no queue was longer than 2 s", late.Load())
+		}
+	})
+}
+
 // Promise 11.
 func TestAStrangersHandshakesKeepNoNewClientWaiting(t *testing.T) {
 	behindHandshakes(t, func(t *testing.T, dial func(time.Duration) bool) {
