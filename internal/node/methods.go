@@ -11,7 +11,7 @@ var (
 	methodCopyPage    = Declare(141, (*Node).copyPageHere)
 	methodCloseCopy   = Declare(142, (*Node).closeCopyHere)
 	methodFormat      = Declare(143, (*Node).formatHere)
-	methodSetReadTime = Declare(144, (*Runtime).setReadTimeHere)
+	methodSetReadTime = Declare(144, (*Runtime).takeReadTime)
 	methodPayload     = Declare(145, (*Node).payloadHere)
 	methodReadSince   = Declare(146, (*Runtime).readSinceHere)
 )

@@ -47,6 +47,7 @@ type Runtime struct {
 	awakeAt      atomic.Int64 // when it last knew that it had missed no read time, or zero if it has no neighbour
 	passingEarly atomic.Int64 // the requests that left for other sites before this node had caught up, and are still there
 	guests       guests
+	keeper       Keeper
 	passed       atomic.Uint64 // all that other sites have taken
 	weaned       atomic.Bool
 

@@ -9,6 +9,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/directory"
 	"quillmesh.dev/quillmesh/internal/node/placement"
+	"quillmesh.dev/quillmesh/internal/node/rpc"
 )
 
 // While a shard has no host at this site that can answer, its requests are passed to the nearest site that can. read_times.go keeps the answers in order.
@@ -64,18 +65,38 @@ func (m Method[Q, A]) passTo(ctx context.Context, n *Runtime, c *directory.Peer,
 		n.passingEarly.Add(1)
 		defer n.passingEarly.Add(-1)
 	}
+	var kept []string
+	if !m.toKeep {
+		kept = n.keptOf(ctx, s.Docs)
+	}
+	if kept != nil && !m.ofFeed {
+		n.renewKept(kept, 0) // The first words are many, so they set out at once.
+	}
 	answer, reached, err := m.forward(ctx, n, c, t, question, nil)
 	// A read time for a question that was lost as this site was cut off would only end its stale reads.
-	if !isLost(ctx, err) && !Left(err) {
-		n.passed.Add(1)
-		n.setReadTimeAtSite(ctx, answered{s, reached})
+	if isLost(ctx, err) || Left(err) {
+		return answer, err
 	}
+	came := n.clock.Now()
+	n.passed.Add(1)
+	if kept == nil && !m.toKeep {
+		kept = n.keptOf(ctx, s.Docs) // The question may have left just before this node knew of the snapshot.
+	}
+	switch {
+	case kept != nil && m.ofFeed:
+		return answer, err
+	case kept != nil && !n.awaitKept(ctx, s.Shards, kept, came):
+		return *new(A), rpc.ErrUnreachable
+	case !m.toKeep:
+		n.owe(s, came)
+	}
+	n.setReadTimeAtSite(ctx, answered{s, reached})
 	return answer, err
 }
 
 // setReadTimeAtSite does not wait for a host that is late. One that has stalled asks for the read time as it wakes: see missed_read_times.go.
 func (n *Runtime) setReadTimeAtSite(ctx context.Context, a answered) {
-	_, _ = n.setReadTimeHere(ctx, a)
+	n.setReadTimeHere(a)
 	ctx, cancel := context.WithTimeout(ctx, directory.LateAfter)
 	defer cancel()
 	atHostsOf(n, n.site, a.Shards, func(c *directory.Peer, hosted placement.Set) (struct{}, error) {
@@ -94,19 +115,5 @@ func (n *Runtime) IsPassedOn(ctx context.Context, doc string) bool {
 	return (unready || n.readTimes[shard].of(doc).read() != 0) && !staysAtSite(ctx)
 }
 
-// MayBorrow reports whether a request allows another site's words in the place of this site's own copy.
-func MayBorrow(ctx context.Context) bool { return !staysAtSite(ctx) }
-
-// Lenders lists a document's hosts at the other sites that are within reach, nearest first.
-func (n *Runtime) Lenders(ctx context.Context, doc string) (hosts []*directory.Peer) {
-	shard := mesh.ShardOf(doc)
-	for _, site := range n.otherSites(ctx, about(shard).Shards) {
-		if host := n.HostAt(site, shard); host != nil {
-			hosts = append(hosts, host)
-		}
-	}
-	return hosts
-}
-
-// RoomToBorrow is the bytes that borrowed texts may take together, out of the memory for answers.
-func (n *Runtime) RoomToBorrow() int { return n.budget.answers.Largest() / 2 }
+// RoomToKeep is the bytes that kept words may take together, out of the memory for answers.
+func (n *Runtime) RoomToKeep() int { return n.budget.answers.Largest() / 2 }

@@ -106,7 +106,7 @@ func (s *Set) AwaitsCopy(d *Document, onlyWords bool) bool {
 	if d.HasEarlyText() {
 		return !onlyWords
 	}
-	return d.lacksText() && !d.TextGivenUp() && d.earlier == nil && s.stored[d.name] == nil
+	return d.lacksText() && !d.TextGivenUp() && !s.hasEarlier(d)
 }
 
 // GapOf returns what a document lacks, or nil, and its manifest.
@@ -145,7 +145,7 @@ func (s *Set) Inherit(old *Set) {
 			continue
 		}
 		if d := s.Get(was.name); d.version != (mesh.Vector{}) { // An empty text is made at once, and must not stand beside an earlier one.
-			d.earlier, d.shown, d.borrowed = kept, was.shown, was.borrowed
+			d.earlier, d.shown, d.elsewhere = kept, was.shown, was.elsewhere
 			s.activate(d)
 		}
 	}

@@ -1,19 +1,22 @@
 package document
 
-import "quillmesh.dev/quillmesh/internal/mesh"
+import (
+	"slices"
 
-// Superseded reports whether a document has only a text from before a snapshot, while one that fills more than a chunk is copied. It returns that text's version.
-func (s *Set) Superseded(d *Document) (had mesh.Vector, is bool) {
-	if !d.lacksText() || d.TextGivenUp() || !d.manifest.isLargerThan(s.tuning.ChunkBytes) {
-		return had, false
-	}
-	switch st := s.stored[d.name]; {
-	case d.earlier != nil && d.earlier.text != nil:
-		return d.earlier.text.Version(), true
-	case st != nil:
-		return st.version, true
-	}
-	return had, false
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// IsSuperseded reports whether a document has only a text from before a snapshot, while a text that fills more than a chunk is copied.
+// A smaller text comes as soon as another site's answer would.
+func (s *Set) IsSuperseded(d *Document) bool {
+	return d.lacksText() && !d.TextGivenUp() && s.hasEarlier(d) && d.manifest.isLargerThan(s.tuning.ChunkBytes)
+}
+
+func (s *Set) hasEarlier(d *Document) bool { return d.earlier != nil || s.stored[d.name] != nil }
+
+// HasEarlierTexts reports whether any document may be superseded.
+func (s *Set) HasEarlierTexts() bool {
+	return !s.HasAllTexts() && (len(s.stored) > 0 || slices.ContainsFunc(s.active, s.hasEarlier))
 }
 
 func (m Manifest) isLargerThan(bytes int) bool {
@@ -23,13 +26,23 @@ func (m Manifest) isLargerThan(bytes int) bool {
 	return bytes < 0
 }
 
-// NoteBorrowed says that a plain read gives another site's words for a version that has been applied here.
-func (d *Document) NoteBorrowed(v mesh.Vector) { d.borrowed = new(d.Borrowed().Join(v)) }
+// NoteShownElsewhere says that another site may have shown, in this site's place, a version that has been applied here.
+// Unlike Show, it leaves a cut-off site free to give its earlier text to a watch, a search or a list.
+func (d *Document) NoteShownElsewhere(v mesh.Vector) { d.elsewhere = new(d.ShownElsewhere().Join(v)) }
 
-// Borrowed has all those versions.
-func (d *Document) Borrowed() mesh.Vector {
-	if d.borrowed == nil {
+// ShownElsewhere has all those versions.
+func (d *Document) ShownElsewhere() mesh.Vector {
+	if d.elsewhere == nil {
 		return mesh.Vector{}
 	}
-	return *d.borrowed
+	return *d.elsewhere
+}
+
+// Bind has later reads include all that has been applied, because another site may have shown as much.
+func (s *Set) Bind(d *Document) {
+	if s.IsSuperseded(d) {
+		d.NoteShownElsewhere(d.version)
+	} else {
+		d.Show()
+	}
 }

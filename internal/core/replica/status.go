@@ -68,6 +68,7 @@ type Condition struct {
 	Backfilled       bool         // it has every text, all history and the whole ledger
 	Listing          bool         // it lacks some documents' records, so it cannot answer a List
 	LacksTexts       bool         // some are still to be copied
+	HasEarlierTexts  bool         // and it has some of those as they were before a snapshot
 	Preloading       bool         // it is a learner, and is still loading the texts that are being edited
 	SettlingIn       bool         // it has come from another node, and a request might wait here for longer than at another site
 	Erasures         bool         // some document of the shard has been erased
@@ -116,6 +117,7 @@ func (r *Replica) Condition() Condition {
 	c.StaysInheritable, c.SettlingIn = r.view.StaysInheritable(), r.service.IsSettlingIn()
 	c.Listing, c.LacksBytes = r.state.Docs.Listing(), r.lacksBytes()
 	c.Counters.Counters, c.LacksTexts = r.checkpoints.Counters, !r.state.Docs.HasAllTexts()
+	c.HasEarlierTexts = r.state.Docs.HasEarlierTexts()
 	c.PulledChunkBytes, c.GivenUp = r.transfer.Puller.Pulled, r.state.Docs.GivenUp()
 	if why, _ := r.unwritable(); why != nil {
 		c.Waiting = why.Detail

@@ -3,7 +3,6 @@ package service
 import (
 	"math"
 	"slices"
-	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/dedup"
 	"quillmesh.dev/quillmesh/internal/core/doclist"
@@ -114,13 +113,10 @@ type Read struct {
 	Bare      bool // only the version is wanted, so the Reading has no Text
 	// Checked waits, unless At is set, until what raced with formatting has been listed. A cut-off site does not wait.
 	Checked bool
-	// Plain says that the words themselves are wanted, which may never be older than some that were borrowed.
+	// Plain says that the words themselves are wanted, which may never be older than another site has shown.
 	Plain bool
 	// Whole waits for the whole text, as Conflicts does. Any other reader may get an early one: see text.DecodeEarly.
 	Whole bool
-	// OrBorrow gives ErrSuperseded in the place of a wait for a large text to be copied: see Borrow.
-	OrBorrow bool
-	Waited   time.Duration // for the text, before this request
 }
 
 // Staleness asks only for the FreshAt that every Answer has. With Fresh, it waits as a Brief and Fresh Read does.

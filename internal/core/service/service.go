@@ -138,6 +138,7 @@ type Service struct {
 	woken       bool    // something has come that one did wait for
 	serving     bool
 	servingAt   mesh.Instant
+	jumpedAt    mesh.Instant // when its state was last replaced
 	couldWrite  bool
 	unpaid      []pool.Request // of the waiting calls
 	steerSoon   bool
@@ -215,7 +216,7 @@ func (s *Service) Close() { s.history.Close() }
 
 // SetState is called at the start, and again after a snapshot.
 func (s *Service) SetState(m *state.Machine) {
-	s.state, s.changed, s.raceChecks = m, true, nil
+	s.state, s.changed, s.raceChecks, s.jumpedAt = m, true, nil, s.now()
 	s.term.inherited = &barrier{entries: m.Applied()}
 	s.expireAwaited(true)
 }
@@ -353,7 +354,9 @@ func (s *Service) try(c *call) {
 	default:
 		why = c.request.try(s, c)
 	}
-	if why != nil && s.outOfPatience(c) {
+	if why == errLoading && s.isOvertaken(c) {
+		s.refuse(c, ErrUnready)
+	} else if why != nil && s.outOfPatience(c) {
 		s.refuse(c, why)
 	} else if why != nil {
 		s.waiting = append(s.waiting, c)
@@ -393,8 +396,6 @@ func (s *Service) outOfPatience(c *call) bool {
 			patience /= 3
 		} else if request.Brief && c.atLeast == nil {
 			patience /= 2
-		} else {
-			patience -= request.Waited
 		}
 	case *Staleness, *Barrier, *Changes:
 		patience /= 2

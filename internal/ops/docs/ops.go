@@ -18,15 +18,16 @@ type Ops struct {
 	tokens *tokens.Ops
 
 	texts, passedTexts texts
-	loans              loans
+	keeper             *keeper
 	searches           clause.Memo
 	searchers          slots.Turnstile
 	insertions         *lru.Cache // see importedInsertions
 }
 
 func New(n *node.Runtime, work *heavy.Work, t *tokens.Ops) *Ops {
-	o := &Ops{node: n, work: work, tokens: t, searches: clause.NewMemo(), searchers: slots.NewTurnstile(), loans: loans{read: methodRead}}
+	o := &Ops{node: n, work: work, tokens: t, searches: clause.NewMemo(), searchers: slots.NewTurnstile(), keeper: &keeper{node: n, read: methodRead, changes: methodChanges}}
 	o.insertions, _ = lru.New(rememberedImports) // It fails only for a size of 0.
 	n.Attach(o)
+	n.SetKeeper(o.keeper)
 	return o
 }

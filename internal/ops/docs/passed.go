@@ -8,11 +8,35 @@ import (
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
-// fetch brings a whole text from another site only once, however many read it. After that it asks for what has changed.
-// Readers share an answer only if its question left after they came.
+// fetch turns to the kept words if the site is cut off while it copies the text, also if that happens during the read.
 func (o *Ops) fetch(ctx context.Context, read Read) (Text, error) {
+	if t, ok := o.keeper.give(ctx, read, false); ok {
+		return t, nil
+	}
+	t, err := o.fetchByAnyWay(ctx, read)
+	if err != nil {
+		if t, ok := o.keeper.give(ctx, read, false); ok {
+			return t, nil
+		}
+	}
+	return t, err
+}
+
+// fetchByAnyWay brings a whole text from another site only once, however many read it. After that it asks for what has changed.
+// Readers share an answer only if its question left after they came.
+func (o *Ops) fetchByAnyWay(ctx context.Context, read Read) (Text, error) {
 	if read != (Read{Doc: read.Doc}) || !o.node.IsPassedOn(ctx, read.Doc) {
 		return methodRead.Read(ctx, o.node, read.Doc, read)
+	}
+	if came := o.node.Now(); o.node.HasEarlierTexts(read.Doc) && o.keeper.Keeps(ctx, read.Doc) {
+		if t, err := o.keeper.renew(read.Doc, came); err == nil {
+			return t, nil
+		} else if t, ok := o.keeper.give(ctx, read, false); ok {
+			return t, nil
+		}
+	}
+	if o.keeper.isLineTooSlow(read.Doc) {
+		return methodRead.Read(node.AtThisSite(ctx), o.node, read.Doc, read) // A stale text is better than none.
 	}
 	came, last := time.Now(), o.passedTexts.of(read.Doc)
 	select {
@@ -22,7 +46,11 @@ func (o *Ops) fetch(ctx context.Context, read Read) (Text, error) {
 		return Text{}, node.InTime(ctx.Err())
 	}
 	if asked := time.Now(); !last.askedAt.After(came) {
-		t, err := o.fetchAfter(ctx, read, last.text)
+		t, err := newestAfter(ctx, o.node, last.text,
+			func() (Text, error) { return methodRead.Read(ctx, o.node, read.Doc, read) },
+			func() (changes, error) {
+				return methodChanges.Read(ctx, o.node, read.Doc, changesAfter{read.Doc, last.text.Version})
+			})
 		if err != nil {
 			return Text{}, err
 		}
@@ -31,18 +59,23 @@ func (o *Ops) fetch(ctx context.Context, read Read) (Text, error) {
 	return last.text, nil
 }
 
-func (o *Ops) fetchAfter(ctx context.Context, read Read, old Text) (Text, error) {
+// newestAfter asks only for the changes to an old text, if there is one and its version is still usable.
+func newestAfter(ctx context.Context, n *node.Runtime, old Text, whole func() (Text, error), changed func() (changes, error)) (Text, error) {
 	if old.Version == "" {
-		return methodRead.Read(ctx, o.node, read.Doc, read)
+		return whole()
 	}
-	c, err := methodChanges.Read(ctx, o.node, read.Doc, changesAfter{read.Doc, old.Version})
-	if problem.Has(err, problem.VersionTooOld) {
-		return o.fetchAfter(ctx, read, Text{})
-	} else if err != nil {
+	c, err := changed()
+	switch {
+	case problem.Has(err, problem.VersionTooOld):
+		return whole()
+	case err != nil:
 		return Text{}, err
+	case len(c.patches) == 0:
+		c.to.Text = old.Text
+		return c.to, nil
 	}
 	if c.to.Text, err = patched(old.Text, c.patches); err != nil {
 		return Text{}, err
 	}
-	return c.to, o.node.KeepIfRoom(ctx, c.to.Pieces())
+	return c.to, n.KeepIfRoom(ctx, c.to.Pieces())
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/replica"
-	"quillmesh.dev/quillmesh/internal/core/service"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node"
@@ -60,20 +59,13 @@ func (o *Ops) Read(ctx context.Context, read Read) (Text, error) {
 }
 
 func (o *Ops) ReadHere(ctx context.Context, read Read) (Text, error) {
+	if t, ok := o.keeper.give(ctx, read, true); ok { // The read may be a neighbour's.
+		return t, nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, node.ReadWithin)
 	defer cancel()
 	// A read that waits holds a client's connection, and makes it dial another; some other site can answer now.
-	began := time.Now()
-	ask := func(orBorrow bool) (loop.Answer, error) {
-		return o.node.Ask(ctx, mesh.ShardOf(read.Doc), &replica.Read{Doc: read.Doc, After: read.After, At: read.At, Fresh: read.Fresh, Brief: true, Plain: read.At == "", OrBorrow: orBorrow, Waited: time.Since(began)})
-	}
-	a, err := ask(read.At == "" && !read.Passages && node.MayBorrow(ctx))
-	if err == service.ErrSuperseded {
-		if t, err := o.readBorrowed(ctx, read); err != service.ErrNoLoan {
-			return t, node.InTime(err)
-		}
-		a, err = ask(false)
-	}
+	a, err := o.node.Ask(ctx, mesh.ShardOf(read.Doc), &replica.Read{Doc: read.Doc, After: read.After, At: read.At, Fresh: read.Fresh, Brief: true, Plain: read.At == ""})
 	if err != nil {
 		return Text{}, node.InTime(err)
 	}

@@ -7,11 +7,9 @@ import (
 	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/core/replica"
-	"quillmesh.dev/quillmesh/internal/core/service"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/ops/heavy"
-	"quillmesh.dev/quillmesh/internal/problem"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
@@ -67,10 +65,7 @@ type changes struct {
 }
 
 func (o *Ops) changesHere(ctx context.Context, q changesAfter) (changes, error) {
-	a, err := o.node.Ask(ctx, mesh.ShardOf(q.Doc), &replica.Read{Doc: q.Doc, Since: q.After, Brief: true, Plain: true, OrBorrow: node.MayBorrow(ctx)})
-	if err == service.ErrSuperseded {
-		return changes{}, problem.New(problem.VersionTooOld, "a borrowed text has no older versions: read the whole")
-	}
+	a, err := o.node.Ask(ctx, mesh.ShardOf(q.Doc), &replica.Read{Doc: q.Doc, Since: q.After, Brief: true, Plain: true})
 	if err != nil {
 		return changes{}, err
 	}

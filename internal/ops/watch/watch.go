@@ -217,6 +217,9 @@ func (s *source) draw(ctx context.Context) (feed.Update, error) {
 	if u.Beat = !time.Now().Before(s.beatAt); u.Beat {
 		s.setBeat()
 	}
+	if u.Beat && time.Since(s.asOf) > feed.StaleAfter && s.node.HasEarlierTexts(s.doc) && !s.node.IsCutOff(s.doc) {
+		s.Close() // It may have settled on the earlier text while the site was cut off again.
+	}
 	return u, nil
 }
 
