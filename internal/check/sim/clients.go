@@ -58,9 +58,6 @@ func (w *World) anyProcess() *process {
 
 func (w *World) submit(p *process, doc string, e *pendingRequest) {
 	w.noteHold(e)
-	if read, ok := e.request.(*replica.Read); ok && (w.setup.Authors || w.setup.Reviews) {
-		read.Whole = true // The oracle lists the conflicts of every reading, which an early text cannot.
-	}
 	e.sent = w.now
 	shard := mesh.ShardOf(doc)
 	p = p.hostOf(shard)

@@ -16,9 +16,6 @@ type Writer struct {
 	buffer []byte
 	refs   []Ref
 
-	inDetails bool     // the chunk that is being filled
-	details   []uint32 // places in refs
-
 	batch      kv.Batch // of short chunks, which are not worth a commit each
 	batchBytes int
 }
@@ -28,22 +25,7 @@ func (s Store) NewWriter(doc string, size int) *Writer {
 	return &Writer{store: s, doc: doc, size: size}
 }
 
-func (w *Writer) Write(data []byte) (int, error) { return w.write(data, false) }
-
-// WriteDetails is Write for bytes that are to share no chunk with the rest. What is Put or kept next is of that kind too.
-func (w *Writer) WriteDetails(data []byte) error {
-	_, err := w.write(data, true)
-	return err
-}
-
-// Details gives the places of their chunks among those that Finish has returned.
-func (w *Writer) Details() []uint32 { return w.details }
-
-func (w *Writer) write(data []byte, areDetails bool) (written int, err error) {
-	if areDetails != w.inDetails {
-		err = w.cut()
-		w.inDetails = areDetails
-	}
+func (w *Writer) Write(data []byte) (written int, err error) {
 	for written < len(data) && err == nil {
 		n := min(len(data)-written, w.size-len(w.buffer))
 		w.buffer = append(w.buffer, data[written:written+n]...)
@@ -70,7 +52,7 @@ func (w *Writer) Keep(ref Ref) error {
 		return cmp.Or(err, ErrMissing)
 	}
 	err := w.cut()
-	w.list(ref)
+	w.refs = append(w.refs, ref)
 	return err
 }
 
@@ -93,19 +75,12 @@ func (w *Writer) cut() error {
 func (w *Writer) add(data []byte) error {
 	ref := RefOf(Image, data)
 	w.store.Put(&w.batch, ID{w.doc, ref}, data)
-	w.list(ref)
+	w.refs = append(w.refs, ref)
 	w.batchBytes += len(data)
 	if w.batchBytes < w.size {
 		return nil
 	}
 	return w.commit()
-}
-
-func (w *Writer) list(ref Ref) {
-	if w.inDetails {
-		w.details = append(w.details, uint32(len(w.refs)))
-	}
-	w.refs = append(w.refs, ref)
 }
 
 func (w *Writer) commit() error {

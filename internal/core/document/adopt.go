@@ -151,9 +151,6 @@ func (h *SkippedHistory) GapOf(name string) (*Gap, Manifest) { return h.gaps[nam
 // TextArrived is never due, since these gaps lack no text.
 func (h *SkippedHistory) TextArrived(string, Manifest) bool { return false }
 
-// EarlyTextArrived is never due either.
-func (h *SkippedHistory) EarlyTextArrived(string, Manifest) {}
-
 // TextIsLost is never due either.
 func (h *SkippedHistory) TextIsLost(string) *Gap { return nil }
 

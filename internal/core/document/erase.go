@@ -165,7 +165,6 @@ func (s *Set) Erase(name string, at Position) {
 			d.erased = true
 			s.dropEarlier(d)
 			s.node.release(d)
-			s.dropEarly(d)
 			s.skipQueue(d)
 			delete(s.byName, d.name)
 			s.node.records.Add(-recordBytes)

@@ -101,12 +101,9 @@ func (s *Set) Hurry(name string) {
 // HasGap reports whether a snapshot has left a document without its text, or some of its history.
 func (s *Set) HasGap(name string) bool { return s.Knows(name) && s.gaps.has(name) }
 
-// AwaitsCopy reports whether a document has no text here, not even an earlier one, until another site's has been copied. An early one counts if onlyWords is set.
-func (s *Set) AwaitsCopy(d *Document, onlyWords bool) bool {
-	if d.HasEarlyText() {
-		return !onlyWords
-	}
-	return d.lacksText() && !d.TextGivenUp() && !s.hasEarlier(d)
+// AwaitsCopy reports whether another site would answer for a document before its text has been copied.
+func (s *Set) AwaitsCopy(d *Document) bool {
+	return d.lacksText() && !d.TextGivenUp() && !s.hasEarlier(d) || s.IsSuperseded(d)
 }
 
 // GapOf returns what a document lacks, or nil, and its manifest.

@@ -184,7 +184,6 @@ func (g Gap) proto() *pb.Document_Gap {
 type Manifest struct {
 	ImageVersion mesh.Vector
 	Image        []chunk.Ref // none for a document that has only a tail
-	Details      []uint32    // the places in Image of the chunks that an early text does without
 	Tail         []Segment
 	Replay       time.Duration // about how long it takes to merge the edits beyond the image
 }
@@ -226,14 +225,14 @@ func beyond(version mesh.Vector, segments []Segment) []Segment {
 
 func (m Manifest) Proto() *pb.Manifest {
 	return &pb.Manifest{
-		ImageVersion: pb.Numbers(m.ImageVersion), Image: mapped(m.Image, chunk.Ref.Proto), ImageDetails: m.Details,
+		ImageVersion: pb.Numbers(m.ImageVersion), Image: mapped(m.Image, chunk.Ref.Proto),
 		Tail: mapped(m.Tail, Segment.Proto), ReplayNanoseconds: int64(m.Replay),
 	}
 }
 
 func ManifestFrom(m *pb.Manifest) Manifest {
 	return Manifest{
-		ImageVersion: pb.Vector(m.GetImageVersion()), Image: mapped(m.GetImage(), chunk.RefFrom), Details: m.GetImageDetails(),
+		ImageVersion: pb.Vector(m.GetImageVersion()), Image: mapped(m.GetImage(), chunk.RefFrom),
 		Tail: mapped(m.GetTail(), SegmentFrom), Replay: time.Duration(m.GetReplayNanoseconds()),
 	}
 }

@@ -1,7 +1,6 @@
 package document
 
 import (
-	"cmp"
 	"errors"
 
 	"quillmesh.dev/quillmesh/internal/core/chunk"
@@ -44,18 +43,6 @@ type shelf struct {
 	chunks     chunk.Store
 	doc        string
 	chunkBytes int
-	isLarge    bool // enough to be worth copying in two steps
-}
-
-// largeText is in chunks, of a text's weight. The details of a lighter one cross a link in about a round trip.
-const largeText = 8
-
-func (s shelf) WriteDetails(data []byte) error {
-	if s.isLarge {
-		return cmp.Or(errorOf(s.stopped), s.image.WriteDetails(data))
-	}
-	_, err := s.Write(data)
-	return err
 }
 
 func (s shelf) ChunkBytes() int         { return s.chunkBytes }

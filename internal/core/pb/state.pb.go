@@ -189,10 +189,8 @@ type Manifest struct {
 	Image             []*ChunkRef            `protobuf:"bytes,2,rep,name=image,proto3" json:"image,omitempty"`
 	Tail              []*Segment             `protobuf:"bytes,3,rep,name=tail,proto3" json:"tail,omitempty"`
 	ReplayNanoseconds int64                  `protobuf:"varint,4,opt,name=replay_nanoseconds,json=replayNanoseconds,proto3" json:"replay_nanoseconds,omitempty"`
-	// The places in image, in rising order, of the chunks that an early text does without. See text/early.go.
-	ImageDetails  []uint32 `protobuf:"varint,5,rep,packed,name=image_details,json=imageDetails,proto3" json:"image_details,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Manifest) Reset() {
@@ -251,13 +249,6 @@ func (x *Manifest) GetReplayNanoseconds() int64 {
 		return x.ReplayNanoseconds
 	}
 	return 0
-}
-
-func (x *Manifest) GetImageDetails() []uint32 {
-	if x != nil {
-		return x.ImageDetails
-	}
-	return nil
 }
 
 // Document is what a replica knows of a document without loading its text.
@@ -2904,13 +2895,12 @@ const file_internal_core_pb_state_proto_rawDesc = "" +
 	"\bpayloads\x18\x04 \x03(\v2\x13.quillmesh.ChunkRefR\bpayloads\x12\x1c\n" +
 	"\twatermark\x18\x05 \x03(\x04R\twatermark\x12+\n" +
 	"\x11unix_milliseconds\x18\x06 \x01(\x03R\x10unixMilliseconds\x12\x16\n" +
-	"\x06origin\x18\a \x01(\bR\x06origin\"\xd6\x01\n" +
+	"\x06origin\x18\a \x01(\bR\x06origin\"\xb7\x01\n" +
 	"\bManifest\x12#\n" +
 	"\rimage_version\x18\x01 \x03(\x04R\fimageVersion\x12)\n" +
 	"\x05image\x18\x02 \x03(\v2\x13.quillmesh.ChunkRefR\x05image\x12&\n" +
 	"\x04tail\x18\x03 \x03(\v2\x12.quillmesh.SegmentR\x04tail\x12-\n" +
-	"\x12replay_nanoseconds\x18\x04 \x01(\x03R\x11replayNanoseconds\x12#\n" +
-	"\rimage_details\x18\x05 \x03(\rR\fimageDetails\"\x91\f\n" +
+	"\x12replay_nanoseconds\x18\x04 \x01(\x03R\x11replayNanosecondsJ\x04\b\x05\x10\x06\"\x91\f\n" +
 	"\bDocument\x12\x18\n" +
 	"\aversion\x18\x01 \x03(\x04R\aversion\x12\x18\n" +
 	"\atouched\x18\x02 \x03(\x04R\atouched\x12\x1c\n" +

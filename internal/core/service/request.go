@@ -115,8 +115,6 @@ type Read struct {
 	Checked bool
 	// Plain says that the words themselves are wanted, which may never be older than another site has shown.
 	Plain bool
-	// Whole waits for the whole text, as Conflicts does. Any other reader may get an early one: see text.DecodeEarly.
-	Whole bool
 }
 
 // Staleness asks only for the FreshAt that every Answer has. With Fresh, it waits as a Brief and Fresh Read does.

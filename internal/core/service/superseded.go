@@ -48,6 +48,6 @@ func (s *Service) isOvertaken(c *call) bool {
 	}
 	return slices.ContainsFunc(c.request.documents(), func(name string) bool {
 		d := s.state.Docs.Get(name)
-		return d != nil && s.state.Docs.IsSuperseded(d)
+		return d != nil && s.state.Docs.AwaitsCopy(d)
 	})
 }

@@ -349,7 +349,7 @@ func (d *Doc) IsMostlyHistory() bool {
 
 func (d *Doc) startColdHistory(periodStart mesh.Vector) {
 	limits := &d.limits.coldHistory
-	if d.isEarly || d.weight.total()+limits.maxLogWeight > limits.maxWeight {
+	if d.weight.total()+limits.maxLogWeight > limits.maxWeight {
 		return
 	}
 	d.coldHistory = &coldHistory{

@@ -59,24 +59,14 @@ func (f *Frozen) conflictParts(groups [][]*leaf) (parts []partEncoder) {
 	for _, leaves := range groups {
 		parts = append(parts, func(w *columnWriter) []byte { return encodeFootprints(w, leaves, t.first()) })
 	}
-	for _, scenes := range sceneParts(groups) {
-		parts = append(parts, asDetails(scenes))
-	}
-	return parts
+	return append(parts, sceneParts(groups)...)
 }
 
 // decodeConflicts reads what conflictParts wrote.
 func (d *Doc) decodeConflicts(r *imageReader, leaves []*leaf) {
 	groups := d.decodePatches(r, leaves, readRestOfNotes, patchColumns, d.decodePatchRecords)
-	read := r.bytes
-	if r.isEarly && r.err == nil {
-		d.standInForExcerpts()
-		read = func(buffer []byte) []byte { return r.partWithoutLastColumn(buffer, footprintColumns) }
-	}
-	r.decodePartsBy(read, uint64(len(groups)), footprintColumns, func(i int, p part) error { return d.decodeFootprints(p, groups[i]) })
-	if !r.isEarly {
-		decodeScenes(r, groups)
-	}
+	r.decodeParts(uint64(len(groups)), footprintColumns, func(i int, p part) error { return d.decodeFootprints(p, groups[i]) })
+	decodeScenes(r, groups)
 }
 
 func (t *patchTable) encodeHead(out *columnWriter, groups [][]*leaf) []byte {
@@ -128,9 +118,8 @@ func (d *Doc) decodePatches(r *imageReader, leaves []*leaf, finishNotes func(*wi
 		}
 		return p.end()
 	})
-	first := partsOfOldExcerpts(pages) * pagesInPart * bit(r.isEarly)
-	for n := first; n < pages && r.err == nil; n += pagesInPart {
-		t.excerpts.decodePages(r, n == first)
+	for n := 0; n < pages && r.err == nil; n += pagesInPart {
+		t.excerpts.decodePages(r, n == 0)
 	}
 	if len(leaves) > 0 || t.excerpts.end() != t.first().plus(records) {
 		r.fail(wire.ErrMalformed)
@@ -152,9 +141,12 @@ func readNotes(r *wire.Reader) (patchID, patchNotes) {
 	return id, notes
 }
 
+// newestPages of excerpts stay in memory, since a retry reads those that came after its first copy.
+const newestPages = 8
+
 // old gives the pages that an image has in its first parts of excerpts, and how many parts those are.
 func (l *excerpts) old() (pages []excerptPage, parts int) {
-	if parts = partsOfOldExcerpts(len(l.full) + 1); parts > 0 {
+	if parts = max(0, len(l.full)+1-newestPages) / pagesInPart; parts > 0 {
 		pages = l.full[:len(l.full)+1-newestPages]
 	}
 	return pages, parts
@@ -320,9 +312,7 @@ func encodeFootprints(out *columnWriter, leaves []*leaf, first patchID) []byte {
 			c[colRivals].Text(b.rivals)
 		}
 	}
-	part := out.pack(colRivals, 1)
-	out.detailBytes = out.lastColumnBytes
-	return part
+	return out.pack(colRivals, 1)
 }
 
 func (d *Doc) decodeFootprints(p part, leaves []*leaf) error {
@@ -338,10 +328,6 @@ func (d *Doc) decodeFootprints(p part, leaves []*leaf) error {
 		return m
 	}
 	readCount := func() int { return int(p[colFootprintCounts].Below(uint64(len(p[colFootprintPatches].Rest()) + 1))) }
-	rivals := p[colRivals]
-	if d.isEarly {
-		rivals = nil
-	}
 	for _, l := range leaves {
 		l.footprints.spread = make([]footprint, readCount())
 		last := d.patches.first()
@@ -360,7 +346,7 @@ func (d *Doc) decodeFootprints(p part, leaves []*leaf) error {
 			}
 			l.footprints.piles = append(l.footprints.piles, pile)
 		}
-		if l.readBrackets(p[colBrackets], rivals); p.failed() {
+		if l.readBrackets(p[colBrackets], p[colRivals]); p.failed() {
 			break
 		}
 	}
@@ -387,14 +373,11 @@ func (b *bracket) write(w *wire.Writer) {
 	}
 }
 
-// readBrackets must follow the leaf's footprints. An early text has no rivals.
+// readBrackets must follow the leaf's footprints.
 func (l *leaf) readBrackets(r, rivals *wire.Reader) {
 	l.brackets = make([]bracket, r.Count())
 	for i := range l.brackets {
-		l.brackets[i] = bracket{slot: readSlot(r, startSlot, l.lastSlot()), depth: unzigzag(r.Below(1 << 32))}
-		if rivals != nil {
-			l.brackets[i].rivals = rivals.Text()
-		}
+		l.brackets[i] = bracket{slot: readSlot(r, startSlot, l.lastSlot()), depth: unzigzag(r.Below(1 << 32)), rivals: rivals.Text()}
 		if r.Bool() {
 			l.brackets[i].when = &condition{firsts(r.Vector()), firsts(r.Vector())}
 		}

@@ -61,11 +61,6 @@ func (r *imageReader) decode(limits *limits) (*Doc, error) {
 		}
 		d.ShelveDetails()
 	}
-	if r.isEarly {
-		if d.isEarly, d.lacksDetails = true, true; imageFormat != format || d.coldHistory != nil {
-			return nil, wire.ErrMalformed
-		}
-	}
 	leaves, err := d.decodeLeaves(r)
 	if err != nil {
 		return nil, err
@@ -181,10 +176,6 @@ func (d *Doc) dotAged(n uint64) dot {
 
 // decodeParts reads so many parts in turn, and decodes several at once.
 func (r *imageReader) decodeParts(count uint64, columns int, decode func(i int, p part) error) {
-	r.decodePartsBy(r.bytes, count, columns, decode)
-}
-
-func (r *imageReader) decodePartsBy(read func(buffer []byte) []byte, count uint64, columns int, decode func(i int, p part) error) {
 	var mutex sync.Mutex // for r and taken
 	taken := 0
 	next := func(u *columnReader, last error) (i int, ok bool) {
@@ -194,7 +185,7 @@ func (r *imageReader) decodePartsBy(read func(buffer []byte) []byte, count uint6
 		if uint64(taken) == count || r.err != nil {
 			return 0, false
 		}
-		u.packed, taken = read(u.packed), taken+1
+		u.packed, taken = r.bytes(u.packed), taken+1
 		return taken - 1, r.err == nil
 	}
 	inParallelUrgently(int(min(count, urgentCores)), func(int) {

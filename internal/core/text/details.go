@@ -21,7 +21,6 @@ func (d *Doc) ShelveDetails() {
 
 // UseDetails ends ShelveDetails. If they have gone, it decodes the document's history: see IsCold.
 func (d *Doc) UseDetails() {
-	d.mustNotBeEarly()
 	if d.coldHistory != nil {
 		d.coldHistory.shelvesDetails = false
 	}
@@ -38,7 +37,7 @@ func (d *Doc) DetailWeight() int { return d.weight.details }
 
 // withDetails returns f, or the same document with all that its cold history has.
 func (f *Frozen) withDetails() *Frozen {
-	if f.mustNotBeEarly(); f.lacksDetails {
+	if f.lacksDetails {
 		return f.restored()
 	}
 	return f

@@ -66,17 +66,17 @@ func (d *Doc) UsesLastImage() bool {
 	return d.coldHistory != nil || volumes != nil && len(*volumes) > 0
 }
 
-// writeOldExcerpts writes some full pages as one part, and then so many empty parts. All that is details.
+// writeOldExcerpts writes some full pages as one part, and then so many empty parts.
 func (s *summingWriter) writeOldExcerpts(pages []excerptPage, emptyParts int) {
 	size := 0
 	for i := range pages {
 		size += s.sizeOf(&pages[i])
 	}
-	s.writeDetails(binary.AppendUvarint(nil, uint64(size)))
+	s.write(binary.AppendUvarint(nil, uint64(size)))
 	for len(pages) > 0 && s.err == nil {
 		pages = pages[s.writeSomePages(pages):]
 	}
-	s.writeDetails(make([]byte, emptyParts))
+	s.write(make([]byte, emptyParts))
 }
 
 // sizeOf is what a full page takes in the image.
@@ -90,12 +90,12 @@ func (s *summingWriter) sizeOf(p *excerptPage) int {
 // writeSomePages writes a volume, or else pages that stay in memory, and says how many.
 func (s *summingWriter) writeSomePages(pages []excerptPage) (n int) {
 	old := pages[0].peek().shelved
-	if old != nil && s.marksDetails && old.place == 0 && old.pages <= len(pages) && old.data.heldBytes() == 0 {
+	if old != nil && s.makesVolumes && old.place == 0 && old.pages <= len(pages) && old.data.heldBytes() == 0 {
 		s.writeBlob(old.data)
 		s.volumes = append(s.volumes, old.volume)
 		return old.pages
 	}
-	if old == nil && s.marksDetails {
+	if old == nil && s.makesVolumes {
 		size, least := 0, s.shelf.ChunkBytes()/4
 		for ; n == 0 || n < len(pages) && size < least && pages[n].peek().shelved == nil; n++ {
 			size += s.sizeOf(&pages[n])
@@ -110,8 +110,8 @@ func (s *summingWriter) writeSomePages(pages []excerptPage) (n int) {
 		columns := pages[i].compressed(s.columns)
 		s.pageHead = s.pageHead[:0]
 		pages[i].writeHead(&s.pageHead, len(columns))
-		s.writeDetails(s.pageHead)
-		s.writeDetails(columns)
+		s.write(s.pageHead)
+		s.write(columns)
 	}
 	return n
 }

@@ -23,8 +23,6 @@ type imageReader struct {
 
 	offset uint64  // of the next byte
 	chunks []Chunk // in which the image lies, if it stays on a disk
-
-	isEarly bool // the stream lacks the details
 }
 
 func (r *imageReader) fail(err error) {
@@ -92,7 +90,7 @@ func (r *imageReader) end() error {
 	if r.err != nil {
 		return r.err
 	}
-	if binary.BigEndian.Uint32(stored[:]) != want && !r.isEarly {
+	if binary.BigEndian.Uint32(stored[:]) != want {
 		return errChecksum
 	}
 	switch _, err := r.in.ReadByte(); err {

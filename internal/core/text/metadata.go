@@ -15,7 +15,6 @@ type metadata struct {
 	hasValues bool // some edit has had Values
 
 	lacksDetails bool // of its settled conflicts, which are only in its cold history (details.go)
-	isEarly      bool // it lacks those and most excerpts, and has no cold history (early.go)
 }
 
 // record describes one edit. It has no author if the edit added no text, and no key if it has no patch.

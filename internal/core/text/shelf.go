@@ -24,8 +24,6 @@ type Chunk interface {
 // Its chunks need not be readable until Close has returned.
 type Shelf interface {
 	io.WriteCloser
-	// WriteDetails is Write for bytes that DecodeEarly does without. Chunks that follow them are details too, until the next Write.
-	WriteDetails(data []byte) error
 	// ChunkBytes is the most that Put takes.
 	ChunkBytes() int
 	// Put adds bytes as a chunk of their own.

@@ -50,11 +50,6 @@ func (d *testDisk) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-func (d *testDisk) WriteDetails(data []byte) error {
-	_, err := d.Write(data)
-	return err
-}
-
 func (d *testDisk) Put(data []byte) (Chunk, error) {
 	c := &testChunk{data: bytes.Clone(data)}
 	d.image, d.written = append(d.image, c), d.written+len(data)

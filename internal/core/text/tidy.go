@@ -37,9 +37,6 @@ func (d *Doc) Settle(h mesh.Vector) {
 // Tidy does a short step of purging, and reports whether there is more to do now.
 // Call it after edits, after Settle, and after a Frozen has been encoded, which may let it free more.
 func (d *Doc) Tidy() (more bool) {
-	if d.isEarly {
-		return false
-	}
 	d.maintainColdHistory()
 	return d.sweepStep()
 }

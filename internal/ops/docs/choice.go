@@ -27,7 +27,7 @@ type Choice struct {
 func (o *Ops) WithReading(ctx context.Context, q Choice, work func(context.Context, *replica.Reading) error) (Text, error) {
 	ctx, cancel := context.WithTimeout(memory.WithOwner(ctx, q.Caller), node.ReadWithin)
 	defer cancel()
-	a, err := o.node.Ask(ctx, mesh.ShardOf(q.Doc), &replica.Read{Doc: q.Doc, After: q.After, At: q.At, Fresh: q.Fresh, Brief: true, Checked: q.Checked, Whole: true})
+	a, err := o.node.Ask(ctx, mesh.ShardOf(q.Doc), &replica.Read{Doc: q.Doc, After: q.After, At: q.At, Fresh: q.Fresh, Brief: true, Checked: q.Checked})
 	if err != nil {
 		return Text{}, node.InTime(err)
 	}

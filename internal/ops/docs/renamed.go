@@ -106,7 +106,7 @@ func (o *Ops) retryOfExpired(ctx context.Context, edit Edit, refusal error) (Ack
 
 // retryByText takes the former name from the text, which knows who has made each patch since a usable base.
 func (o *Ops) retryByText(ctx context.Context, edit Edit, refusal error) (Ack, error) {
-	a, err := o.node.Ask(ctx, mesh.ShardOf(edit.Doc), &replica.Read{Doc: edit.Doc, Since: edit.Base, Fresh: true, Brief: true, Whole: true})
+	a, err := o.node.Ask(ctx, mesh.ShardOf(edit.Doc), &replica.Read{Doc: edit.Doc, Since: edit.Base, Fresh: true, Brief: true})
 	if err != nil {
 		return Ack{}, node.InTime(err)
 	}

@@ -13,8 +13,8 @@ var (
 
 // What the nodes of a site ask of each other for this package.
 var (
-	methodPull    = node.DeclareOneStep(4, (*Ops).pullHere).Versioned().OfFeed().OfWords(node.Always)
-	methodNewest  = node.Declare(5, (*Ops).newestHere).OfText().OfFeed().OfWords(node.Always)
-	methodBridge  = node.Declare(6, (*Ops).bridgeHere).Versioned().OfFeed().OfWords(node.Always)
-	methodExcerpt = node.Declare(31, (*Ops).excerptHere).Versioned().OfFeed().OfWords(node.Always)
+	methodPull    = node.DeclareOneStep(4, (*Ops).pullHere).Versioned().OfFeed()
+	methodNewest  = node.Declare(5, (*Ops).newestHere).OfText().OfFeed()
+	methodBridge  = node.Declare(6, (*Ops).bridgeHere).Versioned().OfFeed()
+	methodExcerpt = node.Declare(31, (*Ops).excerptHere).Versioned().OfFeed()
 )
