@@ -9,6 +9,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/pb"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/problem"
 )
 
 // newSuperseded has a text in memory, and then takes a snapshot whose image of it has so many chunks. It returns the earlier version.
@@ -38,22 +39,19 @@ func TestALargeTextThatIsBeingCopiedIsAskedForElsewhere(t *testing.T) {
 	}
 }
 
-func TestOnlyACallThatTheSnapshotOvertookIsSentElsewhere(t *testing.T) {
-	for _, request := range []func(string) Request{
-		func(string) Request { return &Read{Doc: "lease", Bare: true} },
-		func(base string) Request {
-			return &Edit{Doc: "lease", ID: "w:2", Base: base, Patches: []text.Patch{{Insert: "30 "}}}
-		},
-	} {
-		r, earlier := newSuperseded(t, 2)
-		if a := r.ask(request(earlier)); a.Err != ErrUnready {
-			t.Errorf("%T got %s just after the snapshot", request(earlier), codeOf(a))
-		}
-		r.clock = r.clock.Add(time.Minute)
-		if a := r.ask(request(earlier)); a.Err == ErrUnready {
-			t.Errorf("%T was turned away, though its node had nowhere else to send it", request(earlier))
+func TestNoCallWaitsForALargeTextThatIsBeingCopied(t *testing.T) {
+	r, earlier := newSuperseded(t, 2)
+	want := func(request Request, err *problem.Error) {
+		t.Helper()
+		asked := r.clock
+		if a := r.ask(request); a.Err != err || r.clock.Sub(asked) > r.config.Retry {
+			t.Errorf("%T got %s after %v", request, codeOf(a), r.clock.Sub(asked))
 		}
 	}
+	want(&Read{Doc: "lease", Bare: true}, ErrUnready) // Its node may not have known of the snapshot.
+	r.clock = r.clock.Add(time.Minute)
+	want(&Read{Doc: "lease", Bare: true}, nil)
+	want(&Edit{Doc: "lease", ID: "w:2", Base: earlier, Patches: []text.Patch{{Insert: "30 "}}}, ErrUnready)
 }
 
 func TestKeptWordsAreNeverAStepBack(t *testing.T) {
