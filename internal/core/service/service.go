@@ -138,7 +138,7 @@ type Service struct {
 	woken       bool    // something has come that one did wait for
 	serving     bool
 	servingAt   mesh.Instant
-	jumpedAt    mesh.Instant // when its state was last replaced
+	jumpedAt    mesh.Instant // when its state was last replaced while it served, or zero
 	couldWrite  bool
 	unpaid      []pool.Request // of the waiting calls
 	steerSoon   bool
@@ -216,7 +216,10 @@ func (s *Service) Close() { s.history.Close() }
 
 // SetState is called at the start, and again after a snapshot.
 func (s *Service) SetState(m *state.Machine) {
-	s.state, s.changed, s.raceChecks, s.jumpedAt = m, true, nil, s.now()
+	s.state, s.changed, s.raceChecks = m, true, nil
+	if s.serving {
+		s.jumpedAt = s.now()
+	}
 	s.term.inherited = &barrier{entries: m.Applied()}
 	s.expireAwaited(true)
 }

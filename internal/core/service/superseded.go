@@ -43,7 +43,7 @@ func (q *Superseded) try(s *Service, c *call) *problem.Error {
 // isOvertaken reports whether a call would wait for a copy only because it came before its node knew of the snapshot. Such a call is better sent elsewhere.
 // A later call has met a Barrier, or has nowhere else to go.
 func (s *Service) isOvertaken(c *call) bool {
-	if c.arrived.Sub(s.jumpedAt) >= s.config.Retry || c.recalled || s.config.Log.Heard() == 0 {
+	if s.jumpedAt == 0 || c.arrived.Sub(s.jumpedAt) >= s.config.Retry || c.recalled || s.config.Log.Heard() == 0 {
 		return false
 	}
 	return slices.ContainsFunc(c.request.documents(), func(name string) bool {
