@@ -53,9 +53,16 @@ func TestStatusSaysThatOneDarkMachineHasStoppedAllPaidEdits(t *testing.T) {
 	dark := c.Site(k.Site)[1]
 	must(t, c.Nodes.PowerOff())
 	must(t, c.Except(lab.Group{dark}).Start())
-	for _, at := range []*lab.Node{v, k} {
+	for _, at := range []*lab.Node{v, k, n} {
 		awaitWritesWait(t, at, node.WritesWait{Shards: 32, For: []string{dark.String()}, PaidEditsStopped: true,
 			Override: node.OverrideCost{Risk: node.Conditional, Sites: []string{n.Site, v.Site}}})
+	}
+	want(t, k, "POST /v1/admin/override", `{"site":"`+k.Site+`"}`, "204")
+	for _, at := range []*lab.Node{v, k, n} {
+		eventually(t, "the override ends the wait", func() bool {
+			s := wholeStatusOf(at)
+			return len(s.Shards) == 64 && s.WritesWait == nil
+		})
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
@@ -22,8 +21,8 @@ func (g *groups) reboot(machines ...*machine) {
 	}
 }
 
-// A rebooted site is not sound until it has had a view with the dead machine's site, which needs the takeover.
-func TestTheShardsOfADeadMachineMoveThoughOthersHaveRebooted(t *testing.T) {
+// A rebooted disk may be an old copy, and the silent machine may then have the only copy of an edit.
+func TestTheShardsOfADeadMachineWaitBesideARebootUntilAnOverride(t *testing.T) {
 	for _, isPowerCut := range []bool{false, true} {
 		t.Run(fmt.Sprint("all lose power ", isPowerCut), func(t *testing.T) {
 			t.Parallel()
@@ -32,18 +31,22 @@ func TestTheShardsOfADeadMachineMoveThoughOthersHaveRebooted(t *testing.T) {
 				g.editFor(time.Second)
 				shard := mesh.ShardOf(g.setup.Docs[0])
 				dead, rebooted := g.hostAt(0, shard), []*machine{g.hostAt(1, shard)}
-				limit := 15 * time.Second
 				if isPowerCut {
-					limit = 40 * time.Second
 					rebooted = slices.DeleteFunc(slices.Clone(g.machines), func(m *machine) bool { return m == dead })
 				}
 				g.stop(dead)
 				g.reboot(rebooted...)
-				g.run(10 * time.Second)
-				if layout := rebooted[0].node.directory.Layout(); layout.HostOf(0, shard) != dead.String() && rebooted[0].site != 0 {
-					g.failf("hasty: the shard has moved before its host had time to boot")
+				g.run(time.Minute)
+				for _, m := range g.at(0) {
+					if m == dead {
+						continue
+					}
+					if m.node.directory.Layout().HostOf(0, shard) != dead.String() {
+						g.failf("hasty: the shard has moved, and no operator has said that its host is gone")
+					}
+					m.node.replicas.Force()
 				}
-				g.expectEverySite(limit)
+				g.expectEverySite(10 * time.Second)
 			}
 			if err := g.play(1, g.settle, faults, g.startTheStopped, g.settle, g.auditGroups); err != nil {
 				t.Error(err)
@@ -82,8 +85,14 @@ func TestAClaimThatNobodyHeardDisplacesNoHostLater(t *testing.T) {
 	}
 }
 
-// bootSlowlyBesideAnOldDisk cuts B off while A and C acknowledge edits. All then lose power, C returns on unmarked copies from before, and a machine of A is late.
-func bootSlowlyBesideAnOldDisk(t *testing.T, late time.Duration) {
+// B is cut off while A and C acknowledge edits. C then returns on unmarked copies from before, and a machine of A is late.
+func TestAMachineThatBootsLateBesideAnOldDiskLosesNoEdit(t *testing.T) {
+	t.Parallel()
+	t.Run("all lose power", func(t *testing.T) { bootSlowlyBesideAnOldDisk(t, 0, 1, 2) })
+	t.Run("B keeps running", func(t *testing.T) { bootSlowlyBesideAnOldDisk(t, 0, 2) })
+}
+
+func bootSlowlyBesideAnOldDisk(t *testing.T, losePower ...mesh.Site) {
 	g := newGroups(1, nil)
 	faults := func() {
 		g.expectEditsAtA("at first")
@@ -92,26 +101,18 @@ func bootSlowlyBesideAnOldDisk(t *testing.T, late time.Duration) {
 		g.block(g.at(1), slices.Concat(g.at(0), g.at(2)), true, 1)
 		g.expectEditsAtA("without B")
 		slow := g.hostAt(0, mesh.ShardOf(g.setup.Docs[0]))
-		g.stopAll(g.machines...)
+		for _, site := range losePower {
+			g.stopAll(g.at(site)...)
+		}
 		g.putBack(copies)
 		g.run(10 * time.Second) // until nothing that the stopped have sent is repeated
 		clear(g.blocked)
 		g.startAllBut(slow)
-		g.run(late)
+		g.run(time.Minute)
 	}
 	if err := g.play(1, g.settle, faults, g.startTheStopped, g.settle, g.auditGroups); err != nil {
 		t.Error(err)
 	}
-}
-
-func TestAMachineThatBootsHalfAMinuteLateIsNotGivenUp(t *testing.T) {
-	t.Parallel()
-	bootSlowlyBesideAnOldDisk(t, 30*time.Second)
-}
-
-func TestBugAMachineThatBootsAMinuteLateBesideAnOldDiskLosesEdits(t *testing.T) {
-	known.Bug(t, "slow-boot-1", "lost: ")
-	bootSlowlyBesideAnOldDisk(t, time.Minute)
 }
 
 func (g *groups) copyDisks(site mesh.Site) map[*machine]diskCopy {
@@ -130,7 +131,7 @@ func (g *groups) putBack(copies map[*machine]diskCopy) {
 
 func (g *groups) startAllBut(late *machine) {
 	for _, m := range g.machines {
-		if m != late {
+		if m != late && m.node == nil {
 			g.start(m)
 		}
 	}
