@@ -6,6 +6,7 @@
 // A request that was given up may have left a record at one site, of which a later change knows nothing. That would look like a race.
 // So a request makes two records. The first is tentative, and gives way to any change that has got further. The second is made only once
 // every later change is sure to know of the first, and so to replace both. The request is answered after the second.
+// No read shows a record that has given way, so no change replaces that record. If its second comes after all, the two have raced.
 package latest
 
 import (
@@ -73,7 +74,7 @@ func (vs Values[V]) With(v Value[V], replaces []uint64, replaced Replaced) Value
 	return vs
 }
 
-// Binding leaves out those that have given way. They stand only so that the next change replaces their second records too.
+// Binding leaves out those that have given way. They stand only so that a late copy of their request is recognised.
 func (vs Values[V]) Binding() Values[V] {
 	for i, v := range vs {
 		if v.Tentative && slices.ContainsFunc(vs, func(rival Value[V]) bool { return rival.overtakes(v.Change) }) {
@@ -109,32 +110,34 @@ func (cs Changes) Binds(c Change) bool {
 	return !slices.ContainsFunc(cs, func(rival Change) bool { return rival.overtakes(c) })
 }
 
+// Binding leaves out those that have given way.
+func (cs Changes) Binding() Changes {
+	return slices.DeleteFunc(slices.Clone(cs), func(c Change) bool { return !cs.Binds(c) })
+}
+
 // Next gives what a change that follows them replaces, and its depth.
 func (cs Changes) Next() (replaces []uint64, depth uint32) {
 	for _, c := range cs {
-		replaces, depth = append(replaces, c.Tag), max(depth, c.Depth)
+		depth = max(depth, c.Depth)
 	}
-	slices.Sort(replaces)
-	return slices.Compact(replaces), depth + 1
+	return cs.Binding().tags(), depth + 1
 }
 
-// Version is the same at all nodes that have the same changes. It is "0" before the first.
-// A change that has given way binds again if its second record comes, so the version tells those two states apart.
-func (cs Changes) Version() string {
-	version := cs.Digest()
-	for _, c := range cs {
-		if !cs.Binds(c) {
-			version += c.Tag
-		}
-	}
-	return strconv.FormatUint(version, 36)
-}
+// Version is the same at all nodes at which the same requests bind. It is "0" before the first.
+func (cs Changes) Version() string { return strconv.FormatUint(cs.Binding().Digest(), 36) }
 
 // Digest names the requests that stand, whether they bind or not. Unlike a Version, an earlier digest never comes back.
 func (cs Changes) Digest() (digest uint64) {
-	tags, _ := cs.Next()
-	for _, tag := range tags {
+	for _, tag := range cs.tags() {
 		digest ^= tag
 	}
 	return digest
+}
+
+func (cs Changes) tags() (tags []uint64) {
+	for _, c := range cs {
+		tags = append(tags, c.Tag)
+	}
+	slices.Sort(tags)
+	return slices.Compact(tags)
 }

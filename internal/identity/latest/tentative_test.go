@@ -16,6 +16,8 @@ type request struct {
 	began, ended int // steps; ended is 0 while it is under way
 	isAnswered   bool
 	records      []record
+	// saw has the requests that bound at its origin as it began, and passed those that had given way there.
+	saw, passed []int
 }
 
 type world struct {
@@ -50,6 +52,13 @@ func (w *world) begin(step int) {
 	w.fetch(approver, origin)
 	replaces, depth := origin.values.Changes().Next()
 	q.first = record{Value[int]{Change{ID: w.random.Uint64(), Tag: w.random.Uint64(), Depth: depth, Tentative: !w.oneRecord}, len(w.requests)}, replaces}
+	for i, v := range origin.values {
+		if i < len(origin.values.Binding()) {
+			q.saw = append(q.saw, v.Is)
+		} else {
+			q.passed = append(q.passed, v.Is)
+		}
+	}
 	w.requests = append(w.requests, q)
 	w.add(approver, q, q.first)
 }
@@ -100,8 +109,12 @@ func (w *world) judge(binding Values[int]) error {
 	}
 	for number, q := range w.requests {
 		binds := slices.ContainsFunc(binding, func(v Value[int]) bool { return v.Is == number })
-		isFollowed := func(later *request) bool { return later.isAnswered && q.ended != 0 && later.began > q.ended }
-		wasSeen := func(other *request) bool { return slices.Contains(other.first.replaces, q.first.Tag) }
+		isFollowed := func(later *request) bool {
+			// The later request cannot tell a second record that is stranded from one that is about to be answered.
+			isStranded := !q.isAnswered && len(q.records) == 2 && slices.Contains(later.passed, number)
+			return later.isAnswered && q.ended != 0 && later.began > q.ended && !isStranded
+		}
+		wasSeen := func(other *request) bool { return slices.Contains(other.saw, number) }
 		switch {
 		case binds && slices.ContainsFunc(w.requests, isFollowed):
 			return fmt.Errorf("request %d binds, though a later one was answered", number)

@@ -3,6 +3,8 @@ package policy
 import (
 	"context"
 	"fmt"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -123,11 +125,15 @@ func TestARestrictionThatHasGivenWayIsNotLiftedUnasked(t *testing.T) {
 		run(t, three, func(n *network) {
 			finish := n.giveWay(strict, access.Matter{})
 			retitle := Request{Setting: matterOf("acme", access.Matter{Title: "New"})}
-			if _, err := n.lists["b1"].Offer(access.WithCaller(n.Context(), administrator), retitle); !problem.Has(err, problem.PreconditionRequired) {
-				n.Errorf("a title alone gets %v", err)
+			if _, err := n.lists["b1"].Offer(access.WithCaller(n.Context(), administrator), retitle); err != nil {
+				n.Fatal(err)
 			}
 			finish()
-			n.wantAcme(strict, true, three...)
+			for name, l := range n.lists {
+				if read, _ := l.Matter("acme"); !read.Conflict || read.Restricted != strict.Restricted || !slices.Equal(read.Providers, strict.Providers) {
+					n.Errorf("after a title alone, %s has %+v", name, read)
+				}
+			}
 		})
 	}
 }
@@ -139,4 +145,64 @@ func TestAChangeThatWasGivenUpHoldsUpNoReadAndWrite(t *testing.T) {
 		n.mustSetAcme("b1", access.Matter{Title: "New"}, Fence{IfMatch: []string{read.Version}})
 		n.wantAcme(access.Matter{Title: "New"}, false, three...)
 	})
+}
+
+func TestAReadAndWriteBetweenAChangesTwoRecordsDoesNotUndoIt(t *testing.T) {
+	run(t, three, func(n *network) {
+		finish := n.giveWay(access.Matter{}, access.Matter{Team: teamOf("reader", "eve")})
+		read, _ := n.lists["b1"].Matter("acme")
+		n.mustSetAcme("b1", read.Matter, Fence{IfMatch: []string{read.Version}})
+		finish()
+		n.wantAcme(access.Matter{}, true, three...)
+		read, _ = n.lists["b1"].Matter("acme")
+		n.mustSetAcme("b1", access.Matter{Title: "New"}, Fence{IfMatch: []string{read.Version}})
+		n.wantAcme(access.Matter{Title: "New"}, false, three...)
+	})
+}
+
+// One administrator removes Eve over a slow link, while others keep changing the title of what they have just read.
+func TestNoChangeOfWhatWasReadUndoesAnAnsweredRemoval(t *testing.T) {
+	answered := 0
+	for slow := time.Duration(0); slow <= 300*time.Millisecond; slow += 100 * time.Millisecond {
+		for lead := time.Duration(0); lead < 600*time.Millisecond; lead += 30 * time.Millisecond {
+			run(t, three, func(n *network) {
+				n.stop("c1")
+				n.far = map[string]time.Duration{"c1": slow}
+				n.start("c1")
+				n.mustSetAcme("a1", access.Matter{Team: teamOf("reader", "eve")}, Fence{})
+				time.Sleep(2 * time.Second)
+				if n.removeAmidTitles(lead) != nil {
+					return
+				}
+				answered++
+				time.Sleep(2 * time.Second)
+				for name, l := range n.lists {
+					if l.Access().RoleOn("acme", "eve", nil) != "" {
+						n.Errorf("eve is back at %s, with a lead of %v and a link that is slower by %v", name, lead, slow)
+					}
+				}
+			})
+		}
+	}
+	if answered == 0 {
+		t.Error("no removal was answered")
+	}
+}
+
+func (n *network) removeAmidTitles(lead time.Duration) error {
+	var writers sync.WaitGroup
+	defer writers.Wait()
+	for _, at := range []string{"a1", "b1"} {
+		writers.Go(func() {
+			time.Sleep(lead)
+			for i := range 8 {
+				read, _ := n.lists[at].Matter("acme")
+				read.Title = fmt.Sprint(at, i)
+				_, _ = n.setAcme(at, read.Matter, Fence{IfMatch: []string{read.Version}})
+				time.Sleep(50 * time.Millisecond)
+			}
+		})
+	}
+	_, err := n.setAcme("c1", access.Matter{}, Fence{})
+	return err
 }

@@ -91,16 +91,18 @@ func TestBugAShareAppearsAfterARestrictionShutItsMakerOut(t *testing.T) {
 	})
 }
 
-func TestBugAReadAndWriteBetweenAChangesTwoRecordsUndoesIt(t *testing.T) {
-	known.Bug(t, "given-way", "eve is back")
+// A change has raced, and its site is cut off with its second record, so its client gets 503.
+func TestBugAChangeThatRacedAndWasGivenUpBindsBesideALaterOne(t *testing.T) {
+	known.Bug(t, "stranded-race", "conflict")
 	run(t, three, func(n *network) {
-		withEve := access.Matter{Team: teamOf(auth.Reader, "eve")}
-		finish := n.giveWay(access.Matter{}, withEve)
-		read, _ := n.lists["b1"].Matter("acme")
-		n.mustSetAcme("b1", read.Matter, Fence{IfMatch: []string{read.Version}})
+		finish := n.giveWay(access.Matter{Restricted: true}, access.Matter{})
+		n.with(func() { n.cut["c1"] = true })
 		finish()
-		if n.lists["b1"].Access().RoleOn("acme", "eve", nil) != "" {
-			n.Error("eve is back, by a change that never saw her removal")
+		n.mustSetAcme("b1", access.Matter{Title: "New"}, Fence{})
+		n.with(func() { n.cut["c1"] = false })
+		time.Sleep(2 * time.Second)
+		if read, _ := n.lists["b1"].Matter("acme"); read.Conflict {
+			n.Error("the matter is restricted again, and has a conflict")
 		}
 	})
 }

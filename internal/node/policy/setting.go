@@ -30,7 +30,6 @@ var (
 
 // checkWidening refuses a change that would open a matter, or allow it every provider, without having said so.
 // It is given the changes that the request replaces. Any other goes on standing, and so goes on restricting.
-// A change that has given way counts too, since its request may yet be answered.
 func (l *List) checkWidening(request Request, replaced latest.Changes) error {
 	if request.Setting.Kind != access.OfMatter {
 		return nil
@@ -75,17 +74,22 @@ func (l *List) offerSetting(ctx context.Context, request Request) (Outcome, erro
 		by = new(access.Caller)
 	}
 	s := *request.Setting
-	replaced := l.access.Standing(s.Key)
+	replaced := l.access.Standing(s.Key).Binding()
 	r, err := l.newSetting(s, request.Fence, by, replaced)
-	if err == nil && !l.settingOvertaken(r) { // A retry gets its first answer, and a request for another version 412.
-		err = l.checkWidening(request, replaced)
-	}
 	if err != nil {
 		return Outcome{}, err
 	}
+	// A version can come back, so the request must name the very changes that it replaces.
+	if !r.fence.names(replaced) || l.settingOvertaken(r) {
+		err = errOvertaken // A retry gets its first answer, and a request for another version 412.
+	} else if err = l.checkWidening(request, replaced); err != nil {
+		return Outcome{}, err
+	} else {
+		err = l.admitSetting(ctx, r, by)
+	}
 	outcome := Outcome{ShutsOut: true, Version: latest.Changes{r.setting.Change}.Version()}
 	records := []record{r}
-	if err = l.admitSetting(ctx, r, by); err == errOvertaken {
+	if err == errOvertaken {
 		outcome.Repeated = true
 		records, err = l.recordsForRepeat(r)
 	}
@@ -139,9 +143,6 @@ func (l *List) makeFinal(ctx context.Context, confirmed []record, tag uint64, ou
 }
 
 func (l *List) admitSetting(ctx context.Context, r record, by *access.Caller) error {
-	if l.settingOvertaken(r) {
-		return errOvertaken
-	}
 	proposed, err := encodeRecord(content{Proposal: &proposal{*by, r.encoded}})
 	if err != nil {
 		return err
@@ -176,8 +177,13 @@ func (l *List) awaitRefusals(ctx context.Context, r record, asked []Peer) error 
 
 // settingOvertaken reports whether a copy of the request has been taken, or the version that it names has changed.
 func (l *List) settingOvertaken(r record) bool {
-	s, versions := r.setting, r.fence.IfMatch
-	return l.access.HasTaken(s.Key, s.Tag) || len(versions) > 0 && !slices.Contains(versions, l.access.Standing(s.Key).Version())
+	s := r.setting
+	return l.access.HasTaken(s.Key, s.Tag) || !r.fence.names(l.access.Standing(s.Key))
+}
+
+// names reports whether a request is for the version that some changes have, or for any.
+func (f Fence) names(standing latest.Changes) bool {
+	return len(f.IfMatch) == 0 || slices.Contains(f.IfMatch, standing.Version())
 }
 
 // recordsOf may read the disk.
@@ -206,7 +212,7 @@ func (l *List) Matter(id string) (*MatterState, error) {
 }
 
 func (l *List) matterOf(standing latest.Changes) (*MatterState, error) {
-	records, err := l.recordsOf(slices.DeleteFunc(slices.Clone(standing), func(c latest.Change) bool { return !standing.Binds(c) }))
+	records, err := l.recordsOf(standing.Binding())
 	if len(records) == 0 {
 		return nil, err
 	}

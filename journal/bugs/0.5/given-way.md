@@ -1,15 +1,13 @@
 # given-way: a change undid an answered removal or restriction
 
-Status: partly fixed. Found by an independent check, in the fix of [clients-2](clients-2.md).
+Status: fixed. Found by an independent check, in the fix of [clients-2](clients-2.md).
 
 **How it showed.** A removal from a team raced with a new title. A read in between still had the member, under the ETag that the matter kept afterwards, so a later PUT under If-Match put her back. Likewise a PUT of a title alone lifted a restriction that was under way.
 
-**Cause.** A tentative record that has given way is left out of reads, but the next change replaces it. The ETag did not tell that state from the one after its second record, and the check for widening looked only at what binds.
+**Cause.** A tentative record that had given way was left out of reads, but the next change replaced it.
 
-**Fix.** A record that has given way counts differently in the version. Widening is judged by all that a request replaces.
+**Fix.** A change replaces only what a read would show. Our first fix kept the replacing, and added a special ETag and a wider check. A read and a write that both fell between the slower change's two records passed both, so both are gone.
 
-**Test.** `TestAVersionThatLackedAChangeCannotUndoItOnceItBinds`, `TestARestrictionThatHasGivenWayIsNotLiftedUnasked`.
+**Test.** `TestAReadAndWriteBetweenAChangesTwoRecordsDoesNotUndoIt`, `TestNoChangeOfWhatWasReadUndoesAnAnsweredRemoval`, and the model in `identity/latest`. That model had taken "replaced" for "seen", so it could not find this. It now does, at seed 43.
 
-**Cost.** After a restriction that was given up, the next PUT must say `restricted`, though the matter reads as open.
-
-**Still open.** A read and a write that both fall between the slower change's two records still replace it unseen. The writer cannot tell that change from one that was given up, so the slower request would have to notice and fail. `TestBugAReadAndWriteBetweenAChangesTwoRecordsUndoesIt` shows it.
+**Cost.** A change that raced, and then got 503 as its site was cut off, can bind at the heal beside a later one. That is listed as a conflict, and the stricter holds: `stranded-race`.
