@@ -110,6 +110,11 @@ func (v Conditional) Refile(ctx context.Context, doc, matter string) (waiting []
 	return v.changePolicy(ctx, docPath(doc)+"/matter", rest.FilingRequest{Matter: matter})
 }
 
+// FileAhead files a document that need not exist yet, so that nobody outside the matter ever sees its name. It fails with the code Changed if that name has been filed before.
+func (c *Client) FileAhead(ctx context.Context, doc, matter string) (waiting []string, err error) {
+	return c.IfMatch(NeverSet).changePolicy(ctx, docPath(doc)+"/matter", rest.FilingRequest{Matter: matter, Ahead: true})
+}
+
 func (v Conditional) changePolicy(ctx context.Context, path string, body any) (waiting []string, err error) {
 	var answer rest.WaitingAnswer
 	err = v.client.call(ctx, fenced(request{method: http.MethodPut, path: path, body: body}, v.etag), &answer)

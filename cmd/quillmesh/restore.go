@@ -182,13 +182,7 @@ func (r *restorer) restoreText(ctx context.Context, passages []client.Passage) e
 	if err != nil {
 		return err
 	}
-	if err := r.matters.checkFiling(ctx, r.doc); err != nil {
-		return err
-	}
-	if _, err := r.client.Create(ctx, r.doc); err != nil {
-		return err
-	}
-	if err := r.matters.file(ctx, r.doc); err != nil {
+	if err := r.matters.create(ctx, r.doc); err != nil {
 		return err
 	}
 	now, err := r.client.Read(ctx, r.doc, client.ReadOptions{Fresh: true})

@@ -116,30 +116,34 @@ func (r *matterRestorer) setAll(ctx context.Context, wanted func(client.Matter) 
 	return errors.Join(failures...)
 }
 
-// checkFiling comes before a document's creation. A request can file a document in only one matter, and either alone may let in more people than both did.
-func (r *matterRestorer) checkFiling(ctx context.Context, doc string) error {
-	if len(r.filings[doc]) < 2 {
-		return nil
+// create files a document first, so that nobody outside its matter ever sees its name.
+func (r *matterRestorer) create(ctx context.Context, doc string) error {
+	var err error
+	matters, wasFiled := r.filings[doc], false
+	if len(matters) > 1 {
+		err = r.checkChosen(ctx, doc)
+	} else if len(matters) == 1 {
+		_, err = r.client.FileAhead(ctx, doc, matters[0])
+		wasFiled = client.Code(err) == client.Changed
 	}
-	_, etag, err := r.client.Filing(ctx, doc)
-	if refusal, _ := errors.AsType[*client.Error](err); refusal != nil && refusal.Status == 404 || err == nil && etag == client.NeverSet {
-		return fmt.Errorf(`refilings had raced, so it was in the matters %q: create it empty, choose with "quillmesh refile %s MATTER", and restore again`, r.filings[doc], doc)
+	if err != nil && !wasFiled {
+		return err
+	}
+	if _, err = r.client.Create(ctx, doc); err != nil || !wasFiled {
+		return err
+	}
+	now, _, err := r.client.Filing(ctx, doc)
+	if err == nil && now.Matter != matters[0] {
+		return fmt.Errorf("the cluster has it in the matter %s, and the zip in %s: restore into a new cluster", now.Matter, matters[0])
 	}
 	return err
 }
 
-// file follows a document's creation.
-func (r *matterRestorer) file(ctx context.Context, doc string) error {
-	if len(r.filings[doc]) != 1 {
-		return nil
+// checkChosen is for a document that was in several matters. A request can file it in only one, and either alone may let in more people than both did.
+func (r *matterRestorer) checkChosen(ctx context.Context, doc string) error {
+	_, etag, err := r.client.Filing(ctx, doc)
+	if refusal, _ := errors.AsType[*client.Error](err); refusal != nil && refusal.Status == 404 || err == nil && etag == client.NeverSet {
+		return fmt.Errorf(`refilings had raced, so it was in the matters %q: create it empty, choose with "quillmesh refile %s MATTER", and restore again`, r.filings[doc], doc)
 	}
-	matter := r.filings[doc][0]
-	switch now, etag, err := r.client.Filing(ctx, doc); {
-	case err != nil, now.Matter == matter:
-		return err
-	case etag != client.NeverSet:
-		return fmt.Errorf("the cluster has it in the matter %s, and the zip in %s: restore into a new cluster", now.Matter, matter)
-	}
-	_, err := r.client.IfMatch(client.NeverSet).Refile(ctx, doc, matter)
 	return err
 }

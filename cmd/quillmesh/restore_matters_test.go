@@ -7,6 +7,8 @@ import (
 	"io"
 	"strings"
 	"testing"
+
+	"quillmesh.dev/quillmesh/internal/identity/auth"
 )
 
 func (t terminal) writeZip(files map[string]string) {
@@ -52,4 +54,25 @@ func TestARestoreAsksAboutADocumentThatWasInTwoMatters(test *testing.T) {
 	t.says("", "refile", "letter", "sale")
 	t.says("Restored 1 documents", "restore", "firm.zip")
 	t.says("Privileged.", "read", "letter")
+}
+
+// One filing fails, and another was made by a run that stopped before it had created the document.
+func TestARestoreShowsNoRefiledNameOutsideItsMatter(test *testing.T) {
+	test.Parallel()
+	t := newSecureTerminal(test, test.TempDir())
+	t.writeZip(map[string]string{
+		"manifest.json":  `{"docs":{"offer":"","reply":"","stray":""},"matters":1,"filings":{"offer":["bid"],"reply":["sale"],"stray":["gone"]}}`,
+		"matters.ndjson": `{"id":"bid","restricted":true,"team":[{"name":"root","role":"editor"}]}`,
+		"docs/offer":     "Ten.", "docs/reply": "Twelve.", "docs/stray": "Eleven.",
+	})
+	t.Want(200, t.Do(t.Nodes[0], t.Admin, "PUT /v1/matters/sale", `{"restricted":true,"team":[{"name":"root","role":"editor"}]}`))
+	t.Want(404, t.Do(t.Nodes[0], t.Admin, "PUT /v1/docs/reply/matter", `{"matter":"sale"}`))
+	t.Want(200, t.Do(t.Nodes[0], t.Admin, "PUT /v1/docs/reply/matter", `{"matter":"sale","ahead":true}`))
+	t.refuses("stray", "restore", "firm.zip")
+	t.says("Ten.", "read", "offer")
+	t.says("Twelve.", "read", "reply")
+	list := t.Do(t.Nodes[0], t.Credential("eve", auth.Reader), "GET /v1/docs?fresh=true", "")
+	if t.Want(200, list); strings.Contains(list.Body, "offer") || strings.Contains(list.Body, "reply") || strings.Contains(list.Body, "stray") {
+		test.Errorf("an outsider lists %s", list.Body)
+	}
 }

@@ -127,7 +127,7 @@ func (c *call) announceRefiling() error {
 	defer cancel()
 	_, err := follow.AnnounceOp.Do(&dispatch.Request{Table: c.req.Table, Context: ctx, Gate: c}, c.doc)
 	if problem.Has(err, problem.NoSuchDocument) {
-		return nil // It has been erased meanwhile, which is an event of its own.
+		return nil // It has been erased meanwhile, or has yet to be created. Each is an event of its own.
 	}
 	return err
 }

@@ -234,6 +234,7 @@ func (c *call) replyWaiting(outcome admin.PolicyOutcome) error {
 
 type filingRequest struct {
 	Matter string `json:"matter"`
+	Ahead  bool   `json:"ahead,omitzero" jsonschema:"the document need not exist yet, so that its name is never seen outside the matter"`
 }
 
 type filingAnswer struct {
@@ -266,7 +267,7 @@ func (s *server) refile(c *call) error {
 	if err := cmp.Or(checkMatterID(request.Matter), s.requireMatters()); err != nil {
 		return err
 	}
-	if err := c.checkExists(); err != nil {
+	if err := c.checkExists(); err != nil && !(request.Ahead && problem.Has(err, problem.NoSuchDocument)) {
 		return err
 	}
 	if _, err := s.findMatter(c, request.Matter); err != nil {

@@ -9,7 +9,7 @@ By reading: after refilings had raced, one matter's team could read what only pe
 The restore picked one matter.
 
 ## Fix
-It leaves that document out, and says how to choose. A refiled name still shows for a moment, which is listed as `zip-filing`.
+It leaves that document out, and says how to choose. That a refiled name showed for a moment is [a bug of its own](zip-filing.md).
 
 ## Tests
 `TestARestoreAsksAboutADocumentThatWasInTwoMatters`.
