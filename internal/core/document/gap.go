@@ -101,12 +101,9 @@ func (s *Set) Hurry(name string) {
 // HasGap reports whether a snapshot has left a document without its text, or some of its history.
 func (s *Set) HasGap(name string) bool { return s.Knows(name) && s.gaps.has(name) }
 
-// AwaitsCopy reports whether a document has no text here, not even an earlier one, until another site's has been copied. An early one counts if onlyWords is set.
-func (s *Set) AwaitsCopy(d *Document, onlyWords bool) bool {
-	if d.HasEarlyText() {
-		return !onlyWords
-	}
-	return d.lacksText() && !d.TextGivenUp() && d.earlier == nil && s.stored[d.name] == nil
+// AwaitsCopy reports whether another site would answer for a document before its text has been copied.
+func (s *Set) AwaitsCopy(d *Document) bool {
+	return d.lacksText() && !d.TextGivenUp() && !s.hasEarlier(d) || s.IsSuperseded(d)
 }
 
 // GapOf returns what a document lacks, or nil, and its manifest.
@@ -145,7 +142,7 @@ func (s *Set) Inherit(old *Set) {
 			continue
 		}
 		if d := s.Get(was.name); d.version != (mesh.Vector{}) { // An empty text is made at once, and must not stand beside an earlier one.
-			d.earlier, d.shown, d.borrowed = kept, was.shown, was.borrowed
+			d.earlier, d.shown, d.elsewhere = kept, was.shown, was.elsewhere
 			s.activate(d)
 		}
 	}
