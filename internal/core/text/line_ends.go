@@ -35,6 +35,14 @@ func (d *Doc) LineEnds(at mesh.Vector, from, to int, firstUnwanted string) iter.
 	}
 }
 
+// MostLineFeeds is no fewer than a version has. It reads no segment, and so counts those that are deleted too.
+func (f *Frozen) MostLineFeeds(at mesh.Vector) (n int) {
+	for l := range f.holding(at).leaves() {
+		n += bytes.Count(l.data, []byte{'\n'})
+	}
+	return n
+}
+
 type lineQuery struct {
 	*metadata
 	version  versionSet

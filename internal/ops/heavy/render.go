@@ -3,6 +3,7 @@ package heavy
 import (
 	"bytes"
 	"context"
+	"math"
 	"runtime"
 	"unicode/utf8"
 
@@ -132,11 +133,14 @@ func PatchesPiece(patches []text.Patch) memory.Piece {
 
 // SheetBytes is about the memory that it takes to go through the sheet of a reading, which v has opened.
 func SheetBytes(r *replica.Reading, v *stored.Version) int {
-	reader, paragraphs := r.Text.Reader(r.At), 1
-	for piece := range reader.Pieces(0, reader.Len()) {
-		paragraphs += bytes.Count(piece.Text, []byte{'\n'})
+	lineFeeds := r.Text.MostLineFeeds(r.At)
+	if read.ParagraphBytes*lineFeeds > r.Text.Weight()/2 { // Only then is the true count worth a pass through the version.
+		lineFeeds = 0
+		for piece := range r.Text.Reader(r.At).Pieces(0, math.MaxInt) {
+			lineFeeds += bytes.Count(piece.Text, []byte{'\n'})
+		}
 	}
-	most := r.Text.Weight() + read.ParagraphBytes*paragraphs
+	most := r.Text.Weight() + read.ParagraphBytes*(lineFeeds+1)
 	if v.IsOfFormat11() { // It is read, built as a sheet, and read again.
 		return 3 * most
 	}
