@@ -38,6 +38,16 @@ func TestParagraphsAreTheSameHoweverTheyAreFound(t *testing.T) {
 		for range 5 {
 			change(plan)
 		}
+		padded := sheet.NewPlan(frozen, "ann:2", 2)
+		padded.Append(sheet.Words(strings.Repeat("x", 70_000), "")) // A read as long as this takes all the properties at once.
+		for range 20 {
+			padded.SetProperty(r.IntN(200), []string{"align", "list"}[r.IntN(2)], []string{"", "left"}[r.IntN(2)])
+		}
+		for line := range padded.Paragraphs(0, padded.Len()) {
+			if alone := padded.ParagraphAt(line.From); line != alone {
+				t.Fatalf("seed %d: a long read has %v for %v", seed, line, alone)
+			}
+		}
 		planned := plan.Overlaid(func(int, int) []sheet.Span { return nil })
 		for _, from := range []int{0, r.IntN(live.Len()), live.Len()} {
 			same := func(a, b *sheet.Sheet) bool {

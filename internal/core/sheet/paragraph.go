@@ -2,6 +2,7 @@ package sheet
 
 import (
 	"iter"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -163,20 +164,31 @@ func (s *Sheet) current(stored Mark) Mark {
 	return stored.WithProps(props)
 }
 
-// currentOfMany returns current for a long read. It first finds the IDs under which anything has been set, so that it need not look up the rest.
+// currentOfMany returns current for a long read. It reads all that has been set in one pass, and looks nothing up.
 func (s *Sheet) currentOfMany() func(stored Mark) Mark {
-	isChanged := map[ID]bool{}
-	for key := range s.source.Registers(propertyPrefix) {
-		id, _, _ := strings.Cut(key[len(propertyPrefix):], "/")
-		isChanged[ID(id)] = true
+	type setting struct {
+		id          ID
+		name, value string
+	}
+	var all []setting // Those of one ID are together.
+	for key, heads := range s.source.Registers(propertyPrefix) {
+		if value, set := strings.CutPrefix(valueOf(heads), isSet); set {
+			id, name, _ := strings.Cut(key[len(propertyPrefix):], "/")
+			all = Append(all, setting{ID(id), name, value})
+		}
+	}
+	first := make(map[ID]int, len(all))
+	for i, x := range slices.Backward(all) {
+		first[x.id] = i
 	}
 	return func(stored Mark) Mark {
+		stored = stored.withSpread()
 		for id := range stored.IDs() {
-			if isChanged[id] {
-				return s.current(stored)
+			for i, found := first[id]; found && i < len(all) && all[i].id == id; i++ {
+				stored = stored.WithProps(stored.Props().With(all[i].name, all[i].value))
 			}
 		}
-		return stored.withSpread()
+		return stored
 	}
 }
 
