@@ -6,6 +6,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/precedence"
 	"quillmesh.dev/quillmesh/internal/core/replica"
+	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/directory"
 )
 
@@ -28,8 +29,13 @@ func (n *Node) keepSendingNotices(ctx context.Context) {
 
 func (n *Node) hearNotice(from *directory.Peer, notice []byte) {
 	for _, shard := range n.shared.Bounds.Hear(n.clock.Now(), precedence.Envelope{Site: from.Site, Node: from.ID, Data: notice}) {
-		if h := n.replicas.Running(shard); h != nil {
-			h.Do(func(*replica.Replica) {}) // It only needs a step.
-		}
+		n.wake(shard)
+	}
+}
+
+// wake gives a shard's replica a step, if the node runs one.
+func (n *Node) wake(shard mesh.Shard) {
+	if h := n.replicas.Running(shard); h != nil {
+		h.Do(func(*replica.Replica) {})
 	}
 }

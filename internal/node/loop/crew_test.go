@@ -2,7 +2,6 @@ package loop
 
 import (
 	"math/rand/v2"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -226,30 +225,4 @@ func TestAStuckCycleStopsThePulseAndNoOtherReplica(t *testing.T) {
 			t.Error("the pulse did not return")
 		}
 	})
-}
-
-func TestACycleThatPausesTheOthersIsAlone(t *testing.T) {
-	c := newCrew(0)
-	var working atomic.Int64
-	work := func() (beside int64) {
-		working.Add(1)
-		runtime.Gosched()
-		return working.Add(-1)
-	}
-	var all sync.WaitGroup
-	for range 4 {
-		all.Go(func() {
-			for cycle := range 1000 {
-				c.cycles.RLock()
-				work()
-				for range cycle % 3 {
-					if c.pauseOthers(); work() != 0 {
-						t.Error("another cycle is at work")
-					}
-				}
-				c.unlockCycle()
-			}
-		})
-	}
-	all.Wait()
 }

@@ -23,51 +23,63 @@ func neighbours(t *testing.T, count int) (node *Resources, rigs []*rig) {
 	return node, rigs
 }
 
-func TestNobodyIsPausedWhileEverythingFits(t *testing.T) {
+func TestNobodyIsEvictedWhileEverythingFits(t *testing.T) {
 	r := crowd{rig: newRig(t, crowdBudget)}
-	r.node.PauseOthers = func() { t.Fatal("the others were paused") }
+	r.node.Wake = func(mesh.Shard) { t.Fatal("a text was evicted") }
 	r.add("small", 10, crowdBudget/100)
 	r.add("contract", 1, crowdBudget/4)
 	r.node.CountReplay(crowdBudget/10, r.clock.Instant)
 	r.longestWaits()
 }
 
-func TestATextThatWaitsToMakeRoomIsNotPushedOutMeanwhile(t *testing.T) {
+// evicted is a Set whose only text has just been evicted by its neighbour.
+func evicted(t *testing.T) (*rig, *Document) {
 	node, rigs := neighbours(t, 1)
-	r := rigs[0]
+	r, woken := rigs[0], 0
+	node.Wake = func(mesh.Shard) { woken++ }
 	r.apply("lease", "w:1", text.Patch{Insert: "words"})
 	r.read("lease")
-	d, later := r.Get("lease"), r.clock.Instant.Add(time.Minute)
-	node.PauseOthers = func() { node.unloadIdle(crowdBudget, nil, later) } // Another goroutine has asked first.
-	node.CountReplay(crowdBudget/4, later)
-	node.hold(new(Document), crowdBudget/2, later)
-	node.hold(d, crowdBudget/2, later)
-	if d.text == nil {
-		t.Error("its text went while its own goroutine was using it")
+	d := r.Get("lease")
+	node.unloadIdle(crowdBudget, nil, r.clock.Instant.Add(time.Minute))
+	if d.text == nil || woken != 1 || node.Used() != 0 {
+		t.Fatalf("its text is %p, its Set was woken %d times, and %d bytes count", d.text, woken, node.Used())
+	}
+	return r, d
+}
+
+func TestOnlyItsOwnSetDropsAnEvictedText(t *testing.T) {
+	r, d := evicted(t)
+	if r.SetTime(r.clock); d.text != nil {
+		t.Error("its Set kept it")
+	}
+	if got := r.read("lease"); got != "words" {
+		t.Errorf("it then reads %q", got)
+	}
+}
+
+func TestAnEvictedTextThatHasWorkStaysAndCountsAgain(t *testing.T) {
+	for name, work := range map[string]func(*rig){
+		"an edit waits":      func(*rig) {},
+		"an edit was merged": func(r *rig) { r.MergeInline() },
+	} {
+		r, d := evicted(t)
+		r.apply("lease", "w:2", text.Patch{Insert: "more "})
+		work(r)
+		if r.SetTime(r.clock); d.text == nil || r.node.Used() == 0 {
+			t.Errorf("%s: its text is %p, and %d bytes count", name, d.text, r.node.Used())
+		}
 	}
 }
 
 // Together the texts weigh several times the memory. The race detector judges this too.
 func TestSetsOnSeveralGoroutinesTakeTurnsInOneMemory(t *testing.T) {
 	node, rigs := neighbours(t, 4)
-	var cycles sync.RWMutex
-	var clock atomic.Int64
-	endCycle, pauses := cycles.RUnlock, 0
-	alone := false
-	node.PauseOthers = func() {
-		if !alone {
-			cycles.RUnlock()
-			cycles.Lock()
-			alone, pauses = true, pauses+1
-			endCycle = func() { alone, endCycle = false, cycles.RUnlock; cycles.Unlock() }
-		}
-	}
+	var clock, wakes atomic.Int64
+	node.Wake = func(mesh.Shard) { wakes.Add(1) }
 	cycle := func(r *rig, work func()) {
-		cycles.RLock()
 		r.clock.Instant = mesh.Instant(time.Hour) + mesh.Instant(clock.Add(int64(20*time.Millisecond)))
 		r.SetTime(r.clock)
 		work()
-		endCycle()
 	}
 	var all sync.WaitGroup
 	for seed, r := range rigs {
@@ -92,7 +104,7 @@ func TestSetsOnSeveralGoroutinesTakeTurnsInOneMemory(t *testing.T) {
 		})
 	}
 	all.Wait()
-	if pauses == 0 || node.Used() != 0 || node.counted() != 0 || node.large != 0 || node.jobs.Used() != 0 {
-		t.Errorf("after %d pauses, texts have %d bytes, counted as %d with %d large, and jobs have %d", pauses, node.Used(), node.counted(), node.large, node.jobs.Used())
+	if wakes.Load() == 0 || node.Used() != 0 || node.counted() != 0 || node.large != 0 || node.jobs.Used() != 0 {
+		t.Errorf("after %d wakes, texts have %d bytes, counted as %d with %d large, and jobs have %d", wakes.Load(), node.Used(), node.counted(), node.large, node.jobs.Used())
 	}
 }
