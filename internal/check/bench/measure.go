@@ -43,6 +43,9 @@ func (r *run) setPace(p pace) {
 		for _, l := range s.senders {
 			l.warm(r.connectionsFor(s, rate))
 		}
+		if s.light != nil { // A typist is connected before an overload begins.
+			s.light.sender.warm(8)
+		}
 	}
 	r.pace.Store(&p)
 }

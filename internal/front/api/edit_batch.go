@@ -6,12 +6,14 @@ import (
 	"io"
 	"net/http"
 	"reflect"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
+	"github.com/prometheus/client_golang/prometheus"
 
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/service"
@@ -76,11 +78,15 @@ func (s *server) editBatch(c *call) error {
 	if err != nil {
 		return err
 	}
-	batch := batch{outcomes: make([]outcome, len(items)), plain: make([]docs.Edit, 0, len(items))}
+	batch := batch{outcomes: make([]outcome, len(items))}
 	paid, overRate := c.who.countBatch(len(items))
+	triage := s.newTriage(c)
 	for i, item := range items {
 		if i >= paid {
 			batch.outcomes[i].err = overRate
+			continue
+		}
+		if batch.outcomes[i].err = triage.refusal(item); batch.outcomes[i].err != nil {
 			continue
 		}
 		edit, request, err := c.who.batchedEdit(item)
@@ -94,7 +100,7 @@ func (s *server) editBatch(c *call) error {
 	results := newResults(len(items))
 	var failures []error
 	for _, o := range batch.finish(&c.req) {
-		if o.err != nil {
+		if o.err != nil && !results.isOverload(o.err) {
 			failures = append(failures, o.err)
 		}
 		if o.doc != "" && c.who.permit(toEdit, o.doc) != nil {
@@ -108,11 +114,16 @@ func (s *server) editBatch(c *call) error {
 		}
 	}
 	s.recordRefusal(c, failures...)
+	if results.overloaded > 0 {
+		s.shed.note()
+	}
 	if results.overloaded == len(items) { // An acknowledgement is never held back.
 		s.shed.hold(&c.req, (results.overloaded+shedPerRequest-1)/shedPerRequest)
 	}
 	c.w.Header()["Content-Type"] = jsonType
-	c.w.Write(results.finish())
+	answer := results.finish()
+	c.w.Header().Set("Content-Length", strconv.Itoa(len(answer))) // Chunks would take one more write.
+	c.w.Write(answer)
 	return nil
 }
 
@@ -134,6 +145,7 @@ type outcome struct {
 func (b *batch) add(c *call, place int, edit docs.Edit, request editRequest) {
 	mode, copies := request.mode(), request.copies
 	if mode == review.Merge && copies == nil {
+		b.plain = slices.Grow(b.plain, len(b.outcomes)-place)
 		b.plain, b.places = append(b.plain, edit), append(b.places, place)
 		return
 	}
@@ -173,7 +185,7 @@ func (b *batch) finish(r *dispatch.Request) []outcome {
 
 // countBatch counts edits against the credential's rate, and returns how many fit, with the refusal for the rest.
 func (who caller) countBatch(edits int) (paid int, err error) {
-	if who.credential == nil {
+	if who.credential == nil || who.credential.CountAll(edits-1) {
 		return edits, nil
 	}
 	for paid = 1; paid < edits; paid++ { // The request itself has paid for the first.
@@ -243,10 +255,11 @@ type results struct {
 	lastError   error
 	lastCode    problem.Code
 	lastRefusal []byte
+	lastCounter prometheus.Counter
 }
 
 func newResults(count int) *results {
-	return &results{bytes: append(make([]byte, 0, 16+count*192), `{"results":[`...)}
+	return &results{bytes: append(make([]byte, 0, 16+count*256), `{"results":[`...)}
 }
 
 func (r *results) separate() {
@@ -261,6 +274,11 @@ func (r *results) acknowledge(id, owner string, result reviews.Proposed) {
 	r.bytes = append(appendProposed(append(r.bytes, ','), id, owner, result), '}')
 }
 
+// isOverload is true only of the error that was last written.
+func (r *results) isOverload(err error) bool {
+	return err == r.lastError && r.lastCode == problem.Overloaded
+}
+
 func (r *results) refuse(err error) {
 	if err != r.lastError {
 		result := struct {
@@ -270,13 +288,13 @@ func (r *results) refuse(err error) {
 		if result.Status == http.StatusTooManyRequests || result.Status == http.StatusServiceUnavailable {
 			result.RetryAfter = 1
 		}
-		r.lastError, r.lastCode = err, result.Code
+		r.lastError, r.lastCode, r.lastCounter = err, result.Code, refusals.WithLabelValues(string(result.Code))
 		r.lastRefusal, _ = json.Marshal(result, jsontext.AllowInvalidUTF8(true)) // Our own plain type.
 	}
 	if r.lastCode == problem.Overloaded {
 		r.overloaded++
 	}
-	refusals.WithLabelValues(string(r.lastCode)).Inc()
+	r.lastCounter.Inc()
 	r.separate()
 	r.bytes = append(r.bytes, r.lastRefusal...)
 }

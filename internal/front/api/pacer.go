@@ -3,6 +3,7 @@ package api
 import (
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/ops/dispatch"
@@ -43,11 +44,18 @@ func pacerForCores(eachCore int, most time.Duration) *pacer {
 type shedding struct {
 	isStarved      func() bool
 	usual, starved *pacer
+	until          atomic.Int64 // see isUnderWay; it counts from processStart
 }
 
 func newShedding(isStarved func() bool) *shedding {
-	return &shedding{isStarved, newShedPacer(), pacerForCores(starvedShedEachCore, starvedShedWithin)}
+	return &shedding{isStarved: isStarved, usual: newShedPacer(), starved: pacerForCores(starvedShedEachCore, starvedShedWithin)}
 }
+
+// note says that an edit of a batch has been refused for overload.
+func (s *shedding) note() { s.until.Store(int64(time.Since(processStart) + time.Second)) }
+
+// isUnderWay reports whether that has happened in the last second.
+func (s *shedding) isUnderWay() bool { return int64(time.Since(processStart)) < s.until.Load() }
 
 // hold delays an answer that costs about as much as so many refused requests.
 // The time that it has taken already counts, or one that had queued would be held beyond its client's patience.

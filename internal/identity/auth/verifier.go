@@ -220,6 +220,9 @@ func (c *Credential) Count() error {
 	return nil
 }
 
+// CountAll counts several requests if all of them fit the rate, and otherwise none.
+func (c *Credential) CountAll(requests int) bool { return c.requests.AllowN(time.Now(), requests) }
+
 // Leave ends a request that Enter admitted.
 func (c *Credential) Leave() { c.open.Add(-1) }
 
