@@ -32,6 +32,12 @@ func (m Method[Q, A]) OfFeed() Method[Q, A] {
 	return m
 }
 
+// Unheld is the method, for a question that has waited for the kept words already. Its answer is not held back.
+func (m Method[Q, A]) Unheld() Method[Q, A] {
+	m.isUnheld = true
+	return m
+}
+
 // ToKeep puts a Keeper's question to the other sites.
 func (m Method[Q, A]) ToKeep(ctx context.Context, n *Runtime, doc string, question Q) (A, error) {
 	m.toKeep = true

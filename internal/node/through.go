@@ -85,6 +85,9 @@ func (m Method[Q, A]) passTo(ctx context.Context, n *Runtime, c *directory.Peer,
 	switch {
 	case kept != nil && m.ofFeed:
 		return answer, err
+	case kept != nil && m.isUnheld:
+		n.renewKept(kept, came)
+		n.owe(s, came)
 	case kept != nil && !n.awaitKept(ctx, s.Shards, kept, came):
 		return *new(A), rpc.ErrUnreachable
 	case !m.toKeep:

@@ -20,9 +20,7 @@ func (r *run) timeRecovery(ctx context.Context, since time.Duration) {
 	each(ctx, len(waits), func(ctx context.Context, i int) error {
 		route, home, method, body := routes[i/len(r.homes)], r.homes[i%len(r.homes)], http.MethodGet, ""
 		if route.name == "edit" {
-			base := r.docs[0].mirrors[home.index].newest.Load()
-			_, id := r.reviewers.nextID()
-			method, body = http.MethodPost, fmt.Sprintf(`{"id":%q,"base":%q,"patches":[{"at":%d,"insert":"."}]}`, r.prefix+id, base.version, base.clauses[0].to)
+			method, body = http.MethodPost, r.fullStopAt(home)
 		}
 		err := until(ctx, 100*time.Millisecond, func() error {
 			_, err := r.request(ctx, method, r.docs[0].sender(home).url+"/v1/docs/"+r.Doc+route.path, body)
@@ -38,4 +36,11 @@ func (r *run) timeRecovery(ctx context.Context, since time.Duration) {
 		r.figure("after_"+route.name+"_ms", spread(waits[i*len(r.homes):][:len(r.homes)]).Max)
 	}
 	r.figure("after_all_ms", spread(waits).Max)
+}
+
+// fullStopAt is a new edit of the first document, on the newest version that a site's watcher has.
+func (r *run) fullStopAt(home *site) string {
+	base := r.docs[0].mirrors[home.index].newest.Load()
+	_, id := r.reviewers.nextID()
+	return fmt.Sprintf(`{"id":%q,"base":%q,"patches":[{"at":%d,"insert":"."}]}`, r.prefix+id, base.version, base.clauses[0].to)
 }

@@ -164,6 +164,29 @@ func (o outage) checkCold(ctx context.Context, i int) {
 	}
 }
 
+// comeBackToClients is comeBack, and also times firstUses if the moment of the mending is known.
+func (o outage) comeBackToClients(ctx context.Context) (back window, err error) {
+	if o.run.lab == nil {
+		return o.comeBack(ctx)
+	}
+	var worked []time.Duration
+	all, ctx := errgroup.WithContext(ctx)
+	all.Go(func() (err error) { back, err = o.comeBack(ctx); return err })
+	all.Go(func() (err error) {
+		ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
+		defer cancel()
+		worked, err = o.awaitFirstUses(ctx)
+		return err
+	})
+	if err := all.Wait(); err != nil {
+		return back, err
+	}
+	for i, use := range firstUses {
+		o.run.figure(use.figure, millis(worked[i]-back.from))
+	}
+	return back, nil
+}
+
 func (o outage) playReturn(ctx context.Context, p pace, idle reading) error {
 	r := o.run
 	away, err := r.hold(ctx, "before "+o.site.name+" returns", p, r.lasting(10*time.Second))
@@ -178,7 +201,7 @@ func (o outage) playReturn(ctx context.Context, p pace, idle reading) error {
 	}
 	r.figure("live_heap_mb", megabytes(heap))
 	r.figure("resident_above_idle_mb", megabytes(resident-idle.resident))
-	back, err := o.comeBack(ctx)
+	back, err := o.comeBackToClients(ctx)
 	if err != nil {
 		return err
 	}

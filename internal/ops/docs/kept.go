@@ -58,7 +58,7 @@ func (k *keeper) Keeps(ctx context.Context, doc string) bool {
 		return false
 	}
 	of := &kept{slot: make(chan struct{}, 1)}
-	of.words.Store(new(words))
+	of.words.Store(&noWords)
 	if found, had := k.byDoc.LoadOrStore(doc, of); had {
 		return !found.(*kept).isPaused(k.node.Now())
 	}
@@ -76,30 +76,25 @@ func (k *keeper) letGoInTime(doc string, of *kept) {
 	of.slot <- struct{}{}
 	defer func() { <-of.slot }()
 	k.byDoc.Delete(doc)
-	k.bytes.Add(-int64(len(of.words.Swap(new(words)).Text.Text)))
+	k.bytes.Add(-int64(len(of.words.Swap(&noWords).Text.Text)))
 }
 
 // keptOwner is charged for the memory of the words, which outlast their first readers. No credential has such a name.
 const keptOwner = "\x00kept"
 
+// Renew asks once for all who wait, and after the first time only for what has changed.
 func (k *keeper) Renew(doc string, after mesh.Instant) error {
-	_, err := k.renew(doc, after)
-	return err
-}
-
-// renew asks once for all who wait, and after the first time only for what has changed.
-func (k *keeper) renew(doc string, after mesh.Instant) (Text, error) {
 	of := k.find(doc)
 	if of == nil {
-		return Text{}, service.ErrNotKept
+		return service.ErrNotKept
 	}
 	of.slot <- struct{}{}
 	defer func() { <-of.slot }()
 	old := of.words.Load()
 	if old.askedAt > after {
-		return old.Text, nil
+		return nil
 	} else if of.isPaused(k.node.Now()) || k.find(doc) != of {
-		return Text{}, service.ErrNotKept
+		return service.ErrNotKept
 	}
 	ctx, cancel := context.WithTimeout(memory.WithOwner(k.node.Life(), keptOwner), node.ReadWithin)
 	defer cancel()
@@ -117,31 +112,33 @@ func (k *keeper) renew(doc string, after mesh.Instant) (Text, error) {
 		of.pausedAt.Store(int64(k.node.Now()))
 	}
 	if err != nil {
-		return Text{}, err
+		return err
 	}
 	of.words.Store(&words{t, askedAt})
-	return t, nil
+	return nil
 }
+
+// renewUntilFresh asks a second time if the words have grown stale on their way, as a whole text does.
+func (k *keeper) renewUntilFresh(doc string, after mesh.Instant) error {
+	err := k.Renew(doc, after)
+	if w := k.wordsOf(doc); err == nil && time.Since(w.AsOf) > renewFrom {
+		_ = k.Renew(doc, w.askedAt) // If that fails, the first words will do.
+	}
+	return err
+}
+
+// wordsOf gives words with no version if it has none.
+func (k *keeper) wordsOf(doc string) *words {
+	if of := k.find(doc); of != nil {
+		return of.words.Load()
+	}
+	return &noWords
+}
+
+var noWords words
 
 // isLineTooSlow reports whether a document's words have lately not come in the time that a read has.
 func (k *keeper) isLineTooSlow(doc string) bool {
 	of := k.find(doc)
 	return of != nil && of.isPaused(k.node.Now()) && of.isSlow.Load()
-}
-
-// give answers a plain read, for a node that reaches no other site. Barred is as in service.Superseded.
-func (k *keeper) give(ctx context.Context, read Read, barred bool) (t Text, ok bool) {
-	of := k.find(read.Doc)
-	if of == nil || read.At != "" || read.Passages || read.Fresh || !k.node.IsCutOff(read.Doc) {
-		return Text{}, false
-	}
-	w := of.words.Load()
-	if !k.node.MayGiveKept(ctx, read.Doc, w.askedAt) || k.ask(context.WithoutCancel(ctx), service.Superseded{Doc: read.Doc, Kept: w.Version, After: read.After, Barred: barred}) != nil {
-		return Text{}, false
-	}
-	if t = w.Text; read.Range != nil {
-		t.Text, _, _ = cutAt(t.Text, read.Range.To)
-		_, t.Text, _ = cutAt(t.Text, read.Range.From)
-	}
-	return t, true
 }

@@ -8,35 +8,11 @@ import (
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
-// fetch turns to the kept words if the site is cut off while it copies the text, also if that happens during the read.
-func (o *Ops) fetch(ctx context.Context, read Read) (Text, error) {
-	if t, ok := o.keeper.give(ctx, read, false); ok {
-		return t, nil
-	}
-	t, err := o.fetchByAnyWay(ctx, read)
-	if err != nil {
-		if t, ok := o.keeper.give(ctx, read, false); ok {
-			return t, nil
-		}
-	}
-	return t, err
-}
-
-// fetchByAnyWay brings a whole text from another site only once, however many read it. After that it asks for what has changed.
+// fetch brings a whole text from another site only once, however many read it. After that it asks for what has changed.
 // Readers share an answer only if its question left after they came.
-func (o *Ops) fetchByAnyWay(ctx context.Context, read Read) (Text, error) {
+func (o *Ops) fetch(ctx context.Context, read Read) (Text, error) {
 	if read != (Read{Doc: read.Doc}) || !o.node.IsPassedOn(ctx, read.Doc) {
 		return methodRead.Read(ctx, o.node, read.Doc, read)
-	}
-	if came := o.node.Now(); o.node.HasEarlierTexts(read.Doc) && o.keeper.Keeps(ctx, read.Doc) {
-		if t, err := o.keeper.renew(read.Doc, came); err == nil {
-			return t, nil
-		} else if t, ok := o.keeper.give(ctx, read, false); ok {
-			return t, nil
-		}
-	}
-	if o.keeper.isLineTooSlow(read.Doc) {
-		return methodRead.Read(node.AtThisSite(ctx), o.node, read.Doc, read) // A stale text is better than none.
 	}
 	came, last := time.Now(), o.passedTexts.of(read.Doc)
 	select {

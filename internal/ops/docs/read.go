@@ -49,12 +49,17 @@ type Text struct {
 
 // Read returns a document's text, or part of it.
 func (o *Ops) Read(ctx context.Context, read Read) (Text, error) {
+	t, err := o.readWithKept(ctx, read)
+	t.Staleness = time.Since(t.AsOf)
+	return t, err
+}
+
+func (o *Ops) readByAnyWay(ctx context.Context, read Read) (Text, error) {
 	asked := time.Now()
 	t, err := o.fetch(ctx, read)
 	if took := time.Since(asked); err == nil && read.At == "" && agedOnTheWay(time.Since(t.AsOf), took) {
 		t = o.renew(ctx, t, read, min(node.StaleAfter, node.ReadWithin-took))
 	}
-	t.Staleness = time.Since(t.AsOf)
 	return t, err
 }
 

@@ -2,6 +2,8 @@ package docs
 
 import (
 	"context"
+	"encoding/binary"
+	"math/bits"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -95,6 +97,13 @@ func patched(text string, patches []Patch) (string, error) {
 // cutAt parts s after so many code points, if it has them.
 func cutAt(s string, points int) (before, after string, ok bool) {
 	i := 0
+	for ; points > 8 && i+8 <= len(s); i += 8 {
+		w := binary.LittleEndian.Uint64([]byte(s[i : i+8]))
+		points -= 8 - bits.OnesCount64(w&^(w<<1)&0x8080808080808080) // Bytes of the form 10xxxxxx begin no code point.
+	}
+	for i < len(s) && !utf8.RuneStart(s[i]) {
+		i++
+	}
 	for ; points > 0 && i < len(s); points-- {
 		_, size := utf8.DecodeRuneInString(s[i:])
 		i += size

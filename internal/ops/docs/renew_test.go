@@ -1,6 +1,7 @@
 package docs
 
 import (
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
@@ -64,5 +65,21 @@ func TestRangeIsReadAgainAndNeverGoesBackwards(t *testing.T) {
 	}, nil)
 	if got.Version != "new" {
 		t.Errorf("got %+v", got)
+	}
+}
+
+func TestATextIsCutAtCodePoints(t *testing.T) {
+	random, alphabet := rand.New(rand.NewPCG(1, 2)), []rune("a§€😀")
+	for length := range 80 {
+		runes := make([]rune, length)
+		for i := range runes {
+			runes[i] = alphabet[random.IntN(1+length%len(alphabet))]
+		}
+		for points := range length + 10 {
+			before, after, ok := cutAt(string(runes), points)
+			if at := min(points, length); before != string(runes[:at]) || after != string(runes[at:]) || ok != (points <= length) {
+				t.Fatalf("%q was cut after %d into %q and %q, %v", string(runes), points, before, after, ok)
+			}
+		}
 	}
 }
