@@ -32,7 +32,7 @@ func (m Method[Q, A]) OfFeed() Method[Q, A] {
 	return m
 }
 
-// Unheld is the method, for a question that has waited for the kept words already. Its answer is not held back.
+// Unheld is the method, for a plain read. That waits for the kept words before it asks, since an answer that was held back would be stale.
 func (m Method[Q, A]) Unheld() Method[Q, A] {
 	m.isUnheld = true
 	return m

@@ -13,11 +13,22 @@ import (
 // firstWordsWithin is how long a read of a range waits for the whole text. After that, a fresh answer within the promised 3 s comes first.
 const firstWordsWithin = 800 * time.Millisecond
 
+func (r *Read) isPlain() bool { return r.At == "" && !r.Passages }
+
+func (o *Ops) mayHaveKept(ctx context.Context, read *Read) bool {
+	return o.node.HasEarlierTexts(read.Doc) && read.isPlain() && o.node.IsPassedOn(ctx, read.Doc)
+}
+
 func (o *Ops) readWithKept(ctx context.Context, read Read) (Text, error) {
-	k, came := o.keeper, o.node.Now()
-	if !o.node.HasEarlierTexts(read.Doc) || read.At != "" || read.Passages || !o.node.IsPassedOn(ctx, read.Doc) {
-		return o.readByAnyWay(ctx, read)
+	k := o.keeper
+	if !o.mayHaveKept(ctx, &read) {
+		t, err := o.readByAnyWay(ctx, read)
+		// If a snapshot has overtaken the read, its answer may be ahead of the words.
+		if isOvertaken := o.mayHaveKept(ctx, &read) && k.find(read.Doc) != nil; err != nil || !isOvertaken {
+			return t, err
+		}
 	}
+	came := o.node.Now()
 	if !o.node.IsCutOff(read.Doc) && k.Keeps(ctx, read.Doc) {
 		renewed := make(chan error, 1)
 		go func() { renewed <- k.renewUntilFresh(read.Doc, came) }()
@@ -31,7 +42,6 @@ func (o *Ops) readWithKept(ctx context.Context, read Read) (Text, error) {
 				return t, nil
 			}
 		case <-tooLong:
-			return o.orKept(ctx, read, func() (Text, error) { return methodRead.Unheld().Read(ctx, o.node, read.Doc, read) })
 		case <-ctx.Done():
 			return Text{}, node.InTime(ctx.Err())
 		}
@@ -59,7 +69,7 @@ func (o *Ops) orKept(ctx context.Context, read Read, otherwise func() (Text, err
 // give answers a plain read, for a node that reaches no other site. Barred is as in service.Superseded.
 func (k *keeper) give(ctx context.Context, read Read, barred bool) (t Text, ok bool) {
 	w := k.wordsOf(read.Doc)
-	if w.Version == "" || read.At != "" || read.Passages || read.Fresh || !k.node.IsCutOff(read.Doc) || !k.node.MayGiveKept(ctx, read.Doc, w.askedAt) {
+	if w.Version == "" || !read.isPlain() || read.Fresh || !k.node.IsCutOff(read.Doc) || !k.node.MayGiveKept(ctx, read.Doc, w.askedAt) {
 		return Text{}, false
 	}
 	return k.excerpt(ctx, read, w, barred)

@@ -11,8 +11,10 @@ import (
 // fetch brings a whole text from another site only once, however many read it. After that it asks for what has changed.
 // Readers share an answer only if its question left after they came.
 func (o *Ops) fetch(ctx context.Context, read Read) (Text, error) {
-	if read != (Read{Doc: read.Doc}) || !o.node.IsPassedOn(ctx, read.Doc) {
+	if !read.isPlain() {
 		return methodRead.Read(ctx, o.node, read.Doc, read)
+	} else if read != (Read{Doc: read.Doc}) || !o.node.IsPassedOn(ctx, read.Doc) {
+		return methodRead.Unheld().Read(ctx, o.node, read.Doc, read)
 	}
 	came, last := time.Now(), o.passedTexts.of(read.Doc)
 	select {
@@ -23,9 +25,9 @@ func (o *Ops) fetch(ctx context.Context, read Read) (Text, error) {
 	}
 	if asked := time.Now(); !last.askedAt.After(came) {
 		t, err := newestAfter(ctx, o.node, last.text,
-			func() (Text, error) { return methodRead.Read(ctx, o.node, read.Doc, read) },
+			func() (Text, error) { return methodRead.Unheld().Read(ctx, o.node, read.Doc, read) },
 			func() (changes, error) {
-				return methodChanges.Read(ctx, o.node, read.Doc, changesAfter{read.Doc, last.text.Version})
+				return methodChanges.Unheld().Read(ctx, o.node, read.Doc, changesAfter{read.Doc, last.text.Version})
 			})
 		if err != nil {
 			return Text{}, err

@@ -53,8 +53,10 @@ func (o *Ops) renew(ctx context.Context, old Text, read Read, within time.Durati
 	ctx, cancel := context.WithTimeout(ctx, within)
 	defer cancel()
 	return renewed(old, read,
-		func(q Read) (Text, error) { return methodRead.Versioned().On(ctx, o.node, read.Doc, q) },
-		func(q changesAfter) (changes, error) { return methodChanges.Versioned().On(ctx, o.node, read.Doc, q) })
+		func(q Read) (Text, error) { return methodRead.Versioned().Unheld().On(ctx, o.node, read.Doc, q) },
+		func(q changesAfter) (changes, error) {
+			return methodChanges.Versioned().Unheld().On(ctx, o.node, read.Doc, q)
+		})
 }
 
 // changesAfter asks for the changes from a version to the newest.
