@@ -98,45 +98,49 @@ func (r *returning) want(query, text string, stale bool) {
 	}
 }
 
-func (r *returning) wantNoOwnCopy(otherwise string) {
+func (r *returning) hasOwnCopy() bool {
+	return !statusOf(r.t, r.healed).Shards[mesh.ShardOf("deed")].LacksTexts
+}
+
+func (r *returning) wantAfterCut(text string) {
 	r.t.Helper()
-	if !statusOf(r.t, r.healed).Shards[mesh.ShardOf("deed")].LacksTexts {
-		r.t.Fatalf("it had its own copy, %s", otherwise)
+	if got := r.Do(r.healed, "", "GET /v1/docs/deed", ""); got.Status != http.StatusOK || got.Text != text {
+		r.t.Fatalf("a read at the cut-off site got %v, and not %q", got, text)
 	}
 }
 
 // Promises 3 and 6. Each cut follows an answer at once.
 func TestAHealedSiteFeedsWatchersAndTakesEditsBeforeItsCopy(t *testing.T) {
-	r := startReturning(t)
-	wantStale := func(text string) {
-		t.Helper()
-		if got := r.Do(r.healed, "", "GET /v1/docs/deed", ""); got.Status != http.StatusOK || got.Text != text {
-			t.Fatalf("a read at the cut-off site got %v, and not %q", got, text)
+	labtest.Stage(t, "a watch and a prompt edit before the copy has come", func() bool {
+		r := startReturning(t)
+		defer r.Nodes.Kill()
+		r.Heal()
+		r.Eventually("a watch that begins with the newest text", func() bool {
+			for event, err := range connect(t, r.healed).Watch(within(t, 5*time.Second), "deed", "") {
+				return err == nil && event.Text == "§30 days"
+			}
+			return false
+		})
+		if r.cutOff(); r.hasOwnCopy() {
+			return false
 		}
-	}
-	r.Heal()
-	r.Eventually("a watch that begins with the newest text", func() bool {
-		for event, err := range connect(t, r.healed).Watch(within(t, 5*time.Second), "deed", "") {
-			return err == nil && event.Text == "§30 days"
-		}
-		return false
-	})
-	r.wantNoOwnCopy("before it fed a watcher")
-	r.cutOff()
-	wantStale("days")
+		r.wantAfterCut("days")
 
-	r.Heal()
-	text := "§30 days"
-	for isPrompt := false; !isPrompt; { // An answer that has waited in vain for the words takes longer than this.
-		began := time.Now()
-		r.edit(r.healed, 0, "§")
-		text, isPrompt = "§"+text, time.Since(began) < 800*time.Millisecond
-		if isPrompt {
-			r.cutOff()
+		r.Heal()
+		text := "§30 days"
+		for isPrompt := false; !isPrompt; { // An answer that has waited in vain for the words takes longer than this.
+			began := time.Now()
+			r.edit(r.healed, 0, "§")
+			if text, isPrompt = "§"+text, time.Since(began) < 830*time.Millisecond; isPrompt {
+				r.cutOff()
+			}
+			if r.hasOwnCopy() {
+				return false
+			}
 		}
-		r.wantNoOwnCopy("before it took an edit promptly")
-	}
-	wantStale(text)
+		r.wantAfterCut(text)
+		return true
+	})
 }
 
 // Promises 2 and 6.
@@ -162,5 +166,7 @@ func TestAHealedSiteHasTheTextBeforeItsCopyAndKeepsItIfItIsCutOffAgain(t *testin
 		}
 		break
 	}
-	c.wantNoOwnCopy("so this shows nothing")
+	if c.hasOwnCopy() {
+		t.Error("it had its own copy, so this shows nothing")
+	}
 }

@@ -1,6 +1,6 @@
 # The text before its details, and what a busy contract's heap holds
 
-Status: stands. **Both targets are still missed.** It continues [details on the disk](details-on-disk.md).
+Status: early texts were deleted in 0.5, when [every returning site began to pass its requests on](passing-on.md). **Both targets were missed.** It continues [details on the disk](details-on-disk.md).
 
 **Problem.** After 3.6 million edits with a site away, a node's live heap was 372 MB, against 280 in 0.3.1 and a target of 80. The site's own copy took 23 s at 5 MB/s, against 3.
 

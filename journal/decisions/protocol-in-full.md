@@ -410,7 +410,7 @@ The rules thus hold for all the nodes of a site together, except that a host whi
 A forwarded edit, reservation or hold for a model call has a **lease**. Its host logs it only while that runs, and the node that sent it gives its client no 503 until it has ended. So it is never logged after that client's retry.
 The lease lasts for 0.7 s from the host's last ping, which the request names. A host that needs longer asks the sender, which renews it for the rest of the call.
 
-A replica that has a text from before its snapshot is not passed over, since it must serve reads if it is cut off again. While it copies a large text, its node **borrows** the words of the version that the replica has applied, and gives those to plain reads. It keeps them until the copy is here. Watches, searches and lists cannot use them. Those wait for the copy, or else give the earlier text, marked stale, though a plain read has given a later one.
+A replica that has a text from before its snapshot is passed over too, if the new text fills more than a chunk. It must serve reads if it is cut off again, so its node [keeps the newest words](passing-on.md). A watch then sets no read time. After such a cut, watches, searches and lists give the earlier text, marked stale, though a plain read has given a later one.
 
 ## Forgetting
 
@@ -430,7 +430,6 @@ That is sent ahead of its entry, and a replica takes the entry into its log only
 
 A **checkpoint** is the records and the rest of the applied state. A **snapshot** is a donor's checkpoint, and its log beyond the stable entries. It holds no chunks, so it leaves a **gap** in each document that it changes.
 The receiver pulls what it lacks: the texts that clients are waiting for, then the other texts, then the history and the ledger. The donor's link sends them in that order, behind entries and snapshots, and [only as fast as the line has room](paced-copies.md). Among texts, the most edited of the whole node has most of the link, and is loaded first. Meanwhile it asks another site about any old ID that it needs.
-A large text's details of conflicts come last, and an [early text](early-texts.md) may serve meanwhile. No rule below counts that as a text.
 A node keeps about 6 MB of logs for a site that is away, so after a long absence most shards need a snapshot.
 
 A small message is lost with its connection, and a large one is not. So a request for a snapshot or for chunks is repeated as soon as its link is replaced, and the donor ignores that if a large answer is on its way.
