@@ -51,14 +51,20 @@ func TestStatusSaysThatOneDarkMachineHasStoppedAllPaidEdits(t *testing.T) {
 		return !slices.ContainsFunc(wholeStatusOf(v).Nodes, func(s node.NodeStatus) bool { return s.Shards != 32 })
 	})
 	dark := c.Site(k.Site)[1]
+	running := c.Except(lab.Group{dark})
 	must(t, c.Nodes.PowerOff())
-	must(t, c.Except(lab.Group{dark}).Start())
-	for _, at := range []*lab.Node{v, k, n} {
+	must(t, running.Start())
+	command := fmt.Sprintf("`quillmesh override %s --url %s --yes`", k.Site, k.URL)
+	for _, at := range running {
 		awaitWritesWait(t, at, node.WritesWait{Shards: 32, For: []string{dark.String()}, PaidEditsStopped: true,
 			Override: node.OverrideCost{Risk: node.Conditional, Sites: []string{n.Site, v.Site}}})
+		eventually(t, fmt.Sprint(at, " names the machine and ", command), func() bool {
+			awaited := wholeStatusOf(at).Awaited
+			return len(awaited) == 1 && awaited[0].Node == dark.Name && strings.Contains(awaited[0].Remedy, command)
+		})
 	}
 	want(t, k, "POST /v1/admin/override", `{"site":"`+k.Site+`"}`, "204")
-	for _, at := range []*lab.Node{v, k, n} {
+	for _, at := range running {
 		eventually(t, "the override ends the wait", func() bool {
 			s := wholeStatusOf(at)
 			return len(s.Shards) == 64 && s.WritesWait == nil
