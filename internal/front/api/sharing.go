@@ -142,9 +142,9 @@ func (s *server) makeRule(c *call, rule access.Rule) (none admin.PolicyOutcome, 
 	request.Here = request.Here && rule.Doc == ""
 	known := s.policy.Access().Find(rule.Doc, rule.ID)
 	same := slices.IndexFunc(known, func(k access.Change) bool { return !k.Lifts && k.Equal(rule) })
-	change := access.Change{Rule: rule, By: c.who.name(), At: time.Now().UTC()}
+	change := access.Change{Rule: rule, By: c.who.name(), At: time.Now().UTC(), Follows: s.policy.Access().RestrictionsOn(rule.Doc)}
 	switch full := s.checkRoomForRule(c); {
-	case same >= 0 && (request.Key == "" || full != nil):
+	case same >= 0 && (request.Key == "" || full != nil) && !s.policy.Access().MayBeLate(known[same]):
 		change, request.Fence = known[same], policy.Fence{}
 	case same < 0 && len(known) > 0:
 		return none, problem.New(problem.IDReused, "%s was made with other terms, or has been lifted: choose a new ID", rule.ID)
@@ -234,7 +234,7 @@ var rulesParameters = slices.Concat(listParameters, []parameter{freshParameter, 
 func (s *server) listRules(c *call) (page []access.Change, next string, err error) {
 	q := c.query()
 	if q.Has("id") {
-		hasEnded := func(r access.Change) bool { return r.Lifts || r.Filing != s.policy.Access().FilingOf(c.doc) }
+		hasEnded := func(r access.Change) bool { return !s.policy.Access().Stands(r) }
 		c.setETag(s.policy.Version(policy.RuleSubject(c.doc, q.Get("id"))))
 		return slices.DeleteFunc(s.rulesUnder(c.doc, q.Get("id")), hasEnded), "", q.err
 	}

@@ -16,7 +16,7 @@ func (t *Table) set(s Setting, races bool) {
 	if races {
 		replaces = nil
 	}
-	t.ApplySetting(SettingChange{s, latest.Change{ID: rand.Uint64(), Tag: rand.Uint64(), Depth: depth}, replaces})
+	t.ApplySetting(SettingChange{Setting: s, Change: latest.Change{ID: rand.Uint64(), Tag: rand.Uint64(), Depth: depth}, Replaces: replaces})
 }
 
 func matterSetting(id string, m Matter) Setting { return Setting{Key: Key{OfMatter, id}, Matter: m} }
@@ -125,7 +125,7 @@ func TestAVoidChangeOnlyNarrows(t *testing.T) {
 	var table Table
 	void := func(s Setting) {
 		replaces, depth := table.Standing(s.Key).Next()
-		table.ApplySetting(SettingChange{s, latest.Change{ID: rand.Uint64(), Tag: rand.Uint64(), Depth: depth, Void: true}, replaces})
+		table.ApplySetting(SettingChange{Setting: s, Change: latest.Change{ID: rand.Uint64(), Tag: rand.Uint64(), Depth: depth, Void: true}, Replaces: replaces})
 	}
 	eve := []TeamMember{{Name: "eve", Role: auth.Editor}}
 	table.set(matterSetting("acme", Matter{Restricted: true}), false)

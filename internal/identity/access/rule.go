@@ -39,6 +39,8 @@ type Change struct {
 	// By and At do not decide which change wins. By is whose bounds it counts against, and At says whether it came before a signing out.
 	By string    `json:"by"`
 	At time.Time `json:"at"`
+	// Follows has, for each matter of a shared document, the depth of the deepest restricted change that the maker's node knew of.
+	Follows map[string]uint32 `json:"follows,omitempty"`
 }
 
 // Closing is the lift of a rule that was never made. It has no terms, and only keeps a late request from using the ID.

@@ -49,6 +49,9 @@ type SettingChange struct {
 	Setting
 	latest.Change
 	Replaces []uint64
+	// ListsShares says that a restricted matter's Shares are all that it had. Any other that was made before this change is late.
+	ListsShares bool
+	Shares      []uint64
 }
 
 // settings are the matters, the filings, the caps and the prices. A firm may have 100,000 matters, so this keeps only their terms. Titles stay on the disk.
@@ -60,6 +63,7 @@ type settings struct {
 	everOn   *[memberBuckets][]uint32
 	filings  map[string]latest.Values[string]
 	replaced latest.Replaced
+	listedAt map[uint64]uint32 // the depth of the deepest change to list each share
 	spending
 }
 
@@ -69,6 +73,7 @@ type matter struct {
 	id     string
 	values latest.Values[terms]
 	first  [1]latest.Value[terms] // is where values lies, unless changes have raced
+	restrictions
 }
 
 func (s *settings) matter(number uint32) *matter {
@@ -111,7 +116,7 @@ func (t *Table) ReplaceSettings(changes iter.Seq2[SettingChange, error]) error {
 func (s *settings) apply(c SettingChange) {
 	if s.replaced == nil {
 		s.numbers, s.order, s.everOn = map[string]uint32{}, new(order), new([memberBuckets][]uint32)
-		s.filings, s.replaced = map[string]latest.Values[string]{}, latest.Replaced{}
+		s.filings, s.replaced, s.listedAt = map[string]latest.Values[string]{}, latest.Replaced{}, map[uint64]uint32{}
 	}
 	switch c.Kind {
 	case OfFiling:
@@ -141,6 +146,7 @@ func (s *settings) applyToMatter(c SettingChange) {
 			*s.everOnWith(who) = append(*s.everOnWith(who), number)
 		}
 	}
+	s.noteRestriction(m, c)
 	m.values = m.values.With(latest.Value[terms]{Change: c.Change, Is: next}, c.Replaces, s.replaced)
 }
 

@@ -48,11 +48,14 @@ func (t *Table) Apply(c Change) {
 	}
 	rules := t.rules[c.Doc]
 	i, known := slices.BinarySearchFunc(rules, c, func(a, b Change) int { return a.compare(b.Rule) })
-	switch {
-	case !known:
+	if !known {
 		t.rules[c.Doc] = slices.Insert(rules, i, c)
-	case c.outranks(rules[i]):
-		rules[i] = c
+	} else {
+		follows := deeper(rules[i].Follows, c.Follows)
+		if c.outranks(rules[i]) {
+			rules[i] = c
+		}
+		rules[i].Follows = follows
 	}
 	if c.Doc == "" {
 		t.indexWall(t.rules[""][i])
@@ -140,8 +143,16 @@ func (t *Table) sharedAs(g *auth.Grant, doc string) (role auth.Role) {
 	return role
 }
 
-// stands is false of a rule that has been lifted, and of a share whose document has been refiled since.
-func (t *Table) stands(c Change) bool { return !c.Lifts && c.Filing == t.settings.filingOf(c.Doc) }
+// Stands is false of a rule that has been lifted, of a share whose document has been refiled since, and of one that is late.
+func (t *Table) Stands(c Change) bool {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.stands(c)
+}
+
+func (t *Table) stands(c Change) bool {
+	return !c.Lifts && c.Filing == t.settings.filingOf(c.Doc) && !t.settings.isLate(c)
+}
 
 func (t *Table) proposesToEnd(share Rule) bool {
 	return t.proposed != nil && slices.ContainsFunc(t.proposed.rules[share.Doc], func(c Change) bool { return c.Equal(share) })

@@ -11,6 +11,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/identity/access"
 	"quillmesh.dev/quillmesh/internal/identity/auth"
+	"quillmesh.dev/quillmesh/internal/problem"
 )
 
 // An approver may add a record and be cut off before anybody hears of it. Its maker could then be shut out, the list be searched
@@ -122,7 +123,7 @@ type bar struct {
 	shutsOut   []holder
 }
 
-// bar also gives those whom the record shuts out. The end of a share, or a setting, is no bar, since a share or a team gives no right to make a record.
+// bar also gives those whom the record shuts out. The end of a share, or a setting, is no bar: a share or a team gives no right to make a record, and a restriction lists the shares that it keeps by itself.
 func (r record) bar() (*bar, []holder) {
 	switch {
 	case r.restore != "":
@@ -348,7 +349,17 @@ func (l *List) checkFinal(ctx context.Context, r record, o *offer, isRepeat bool
 			return errBarred
 		}
 	}
+	if l.mayBeLate(r) {
+		return errLate
+	}
 	return nil
+}
+
+var errLate = problem.New(problem.Behind, "the document's matter was changed while the share was under way, so the share may not stand: send it again")
+
+// mayBeLate is true of a share that a restriction may leave out, which takes the place of a cutoff.
+func (l *List) mayBeLate(r record) bool {
+	return r.doc != "" && l.access.MayBeLate(*r.change())
 }
 
 // hasAllOfSavers reports whether the list is known to have all that each node had when it saved an offered record.

@@ -106,7 +106,7 @@ func (l *List) Offer(ctx context.Context, request Request) (Outcome, error) {
 	}
 	start, outcome := time.Now(), Outcome{Revocation: request.Revocation, Waiting: mesh.Everyone.Without(l.config.Site)}
 	earlier, repeated := l.earlierCopy(r)
-	if !repeated {
+	if repeated = repeated && !l.mayBeLate(earlier); !repeated {
 		err = l.admit(ctx, r, request.Here)
 	}
 	if err == errOvertaken { // Perhaps by another copy of itself.

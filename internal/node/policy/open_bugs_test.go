@@ -69,28 +69,6 @@ func TestBugOneAdministratorsRevocationsAndTheContractPassTheLeastBudget(t *test
 	}
 }
 
-// An approver adds a share and is cut off. Its maker is then shut out by a restriction.
-func TestBugAShareAppearsAfterARestrictionShutItsMakerOut(t *testing.T) {
-	known.Bug(t, "TCORE-3", "has her share")
-	run(t, three, func(n *network) {
-		n.with(func() { n.cut["c1"] = true })
-		approver, mal := n.lists["c1"], &access.Caller{ID: "2", Name: "mal", Issued: time.Unix(1, 0), Docs: []string{"acme.*"}}
-		share := access.Change{Rule: access.Rule{ID: "s", Doc: "acme.lease", Role: auth.Reader, Names: []string{"eve"}}, By: "mal"}
-		late, _ := encodeRecord(content{Change: &share, Maker: approver.makerOf(mal, share.Doc)})
-		approver.mu.Lock()
-		approver.add(late)
-		approver.mu.Unlock()
-		if err := n.lists["a1"].CutOff(n.Context(), n.mustSetAcme("a1", access.Matter{Restricted: true}, Fence{})); err != nil {
-			n.Fatal(err)
-		}
-		n.with(func() { n.cut["c1"] = false })
-		time.Sleep(2 * time.Second)
-		if n.lists["a1"].Access().SharedAs(&auth.Grant{Name: "eve"}, share.Doc) != "" {
-			n.Error("after the heal, eve has her share")
-		}
-	})
-}
-
 // A change has raced, and its site is cut off with its second record, so its client gets 503.
 func TestBugAChangeThatRacedAndWasGivenUpBindsBesideALaterOne(t *testing.T) {
 	known.Bug(t, "stranded-race", "conflict")

@@ -127,7 +127,7 @@ func (l *List) confirmSettings(ctx context.Context, records []record, start time
 }
 
 // makeFinal adds a request's second record, if its first is among some that have been confirmed. It needs no approver,
-// since it changes nothing that the first did not. A caller that has hung up may have made a later change, so it gets none.
+// since it gives nothing that the first did not. A caller that has hung up may have made a later change, so it gets none.
 func (l *List) makeFinal(ctx context.Context, confirmed []record, tag uint64, outcome *Outcome) error {
 	i := slices.IndexFunc(confirmed, func(r record) bool { return r.setting.Tag == tag && r.setting.Tentative && !r.setting.Void })
 	if i < 0 {
@@ -135,6 +135,9 @@ func (l *List) makeFinal(ctx context.Context, confirmed []record, tag uint64, ou
 	}
 	first, change := confirmed[i], *confirmed[i].setting
 	change.Tentative = false
+	if change.Matter.Restricted {
+		change.ListsShares, change.Shares = true, l.access.SharesIn(change.Name)
+	}
 	second, err := encodeSetting(change, first.fence.IfMatch, first.maker)
 	if err = cmp.Or(err, ctx.Err()); err != nil {
 		return err

@@ -1,9 +1,12 @@
 package policy
 
 import (
-	"strings"
+	"bytes"
+	"encoding/binary"
 	"time"
 	"unsafe"
+
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/identity/access"
@@ -22,6 +25,9 @@ const settingPrefix = 1
 
 // tentative begins the extension of such a change. It is the first field of a protobuf message, set to true.
 const tentative = "\x08\x01"
+
+// listsShares begins the extension of such a change instead. It is the second field, whose bytes are the shares' keys.
+const listsShares = "\x12"
 
 func isSetting(encoded []byte) bool { return len(encoded) > 0 && encoded[0] == settingPrefix }
 
@@ -76,9 +82,16 @@ func encodeSetting(c access.SettingChange, ifMatch []string, by *maker) (record,
 	writeTexts(&w, by.Groups)
 	writeTexts(&w, by.Lifted)
 	w.Text(by.Restore)
-	if c.Tentative {
+	switch {
+	case c.Tentative:
 		w.Extension(tentative)
-	} else {
+	case c.ListsShares:
+		var keys []byte
+		for _, key := range c.Shares {
+			keys = binary.LittleEndian.AppendUint64(keys, key)
+		}
+		w.Extension(wire.Extension(protowire.AppendBytes([]byte(listsShares), keys)))
+	default:
 		w.EmptyExtension()
 	}
 	return decodeRecord(w)
@@ -130,10 +143,25 @@ func decodeSetting(r record) (record, error) {
 	}
 	r.setting, r.shutsOut, r.fence.IfMatch = c, true, in.texts()
 	r.maker = &maker{ID: in.text(), Name: in.text(), Issued: time.Unix(in.Int(), int64(in.Uint())), Groups: in.texts(), Lifted: in.texts(), Restore: in.text()}
-	if c.Tentative = strings.HasPrefix(in.text(), tentative); value.Err() != nil {
+	if !readExtension(c, in.Bytes()) || value.Err() != nil {
 		in.Fail()
 	}
 	return r, in.End()
+}
+
+// readExtension reports whether the fields that it knows are whole.
+func readExtension(c *access.SettingChange, extension []byte) bool {
+	c.Tentative = bytes.HasPrefix(extension, []byte(tentative))
+	field, isList := bytes.CutPrefix(extension, []byte(listsShares))
+	if !isList {
+		return true
+	}
+	keys, size := protowire.ConsumeBytes(field)
+	for ; len(keys) >= 8; keys = keys[8:] {
+		c.Shares = append(c.Shares, binary.LittleEndian.Uint64(keys))
+	}
+	c.ListsShares = true
+	return size > 0 && len(keys) == 0
 }
 
 func (r inPlace) matter() access.Matter {
