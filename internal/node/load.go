@@ -21,7 +21,7 @@ const (
 const (
 	starvedWriteEvery = 5 * time.Millisecond
 	starvedSyncEvery  = 4 * time.Millisecond
-	// starvedRate is the entries a second below which a node has too little to batch, however late it runs.
+	// starvedRate is the entries a second below which a node has too little to batch or to give way to, however late it runs.
 	starvedRate = 50
 )
 
@@ -49,15 +49,14 @@ type batching struct {
 	pressedAt, workedAt atomic.Int64
 	starvedUntil        atomic.Int64 // loadLasts after it last was
 
-	unreadyAt  int64 // when it was last not ready
-	starvation starvation
+	unreadyAt int64 // when it was last not ready
 }
 
-// adjust takes the entries a second that the node's shards have kept up lately, how late this call is, and whether the node is ready.
-func (b *batching) adjust(rate float64, late time.Duration, ready bool) {
+// adjust takes the entries a second that the node's shards have kept up lately, whether it is short of CPU, and whether it is ready.
+func (b *batching) adjust(rate float64, isShort, ready bool) {
 	b.damper.Keep(rate > damperRate)
 	busy := rate > busyRate || b.busy.Load() && rate > 0.75*busyRate
-	starved := b.starvation.observe(late) && rate > starvedRate
+	starved := isShort && rate > starvedRate
 	b.busy.Store(busy)
 	now := int64(time.Since(b.since))
 	if busy || starved {

@@ -30,7 +30,7 @@ func (n *Node) startShipping() {
 		Pool:        backup.Pool{Limit: n.config.Cluster.PoolLimit, Period: n.config.Cluster.PoolPeriod},
 		Cluster:     func() uint64 { return n.directory.Layout().Table.ClusterID },
 		LastRestore: func() (string, bool) { known := n.policy.Complete(); return n.policy.LastRestore(), known },
-		CannotRead:  func() { signal(n.patrolNow) }, Alone: n.alone, Standing: n.standing(),
+		CannotRead:  func() { signal(n.patrolNow) }, Alone: n.alone, Standing: n.standing(), Budget: &n.budget.documents.Budget,
 	})
 }
 

@@ -124,6 +124,37 @@ func (s Store) Has(id ID) (has bool, err error) {
 	return has, err
 }
 
+// keysPerLook is about how many keys can be passed over in the time of one look for a key.
+const keysPerLook = 16
+
+// Missing returns those of one document's chunks for which Has is false.
+// A disk that has little of the document, as when a shard has come to another node, is asked once for them all.
+func (s Store) Missing(ids []ID) (missing []ID, err error) {
+	var onDisk map[string]bool // nil unless it has all the document's keys
+	if len(ids) > 1 {
+		all := s.Table.Within(ids[0].Doc)
+		onDisk = map[string]bool{}
+		err = s.Disk.Keys(all, all.End(), func(key []byte) bool {
+			if onDisk[string(key)] = true; len(onDisk) > keysPerLook*len(ids) {
+				onDisk = nil
+			}
+			return onDisk != nil
+		})
+	}
+	for i := 0; i < len(ids) && err == nil; i++ {
+		var has bool
+		if onDisk == nil {
+			has, err = s.Has(ids[i])
+		} else {
+			has = onDisk[string(s.Key(ids[i]))] && !s.Damage.Has(ids[i])
+		}
+		if !has {
+			missing = append(missing, ids[i])
+		}
+	}
+	return missing, err
+}
+
 // DeleteOtherImages adds to a batch the removal of all of a document's image chunks but the given ones.
 // That includes whatever an interrupted Writer left.
 func (s Store) DeleteOtherImages(batch *kv.Batch, doc string, keep []Ref) error {

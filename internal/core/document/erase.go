@@ -9,7 +9,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"quillmesh.dev/quillmesh/internal/core/chunk"
 	"quillmesh.dev/quillmesh/internal/core/pb"
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -102,16 +101,6 @@ func (t Tables) HasTombstone(name string) (bool, error) {
 		return t.HasTombstone(owner)
 	}
 	return row != nil, err
-}
-
-// Lacks reports whether a chunk is not on the disk, though its document has not been erased.
-func (t Tables) Lacks(id chunk.ID) (bool, error) {
-	has, err := t.Chunks().Has(id)
-	if has || err != nil {
-		return false, err
-	}
-	erased, err := t.HasTombstone(id.Doc)
-	return !erased, err
 }
 
 // Covers reports whether erasing one name erases another.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/chunk"
+	"quillmesh.dev/quillmesh/internal/core/spare"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -32,7 +33,7 @@ func (r *rig) resident(names []string) []string {
 
 func TestTextsAreWarmedAFewAtATimeAndTheMostEditedFirst(t *testing.T) {
 	r, names := coldRig(t, 6)
-	r.node.AllowWarming(2)
+	r.node.Cores = 4
 	for _, name := range names {
 		r.Warm(name)
 	}
@@ -45,6 +46,24 @@ func TestTextsAreWarmedAFewAtATimeAndTheMostEditedFirst(t *testing.T) {
 	}
 	if r.StartJobs(); r.IsWarming() || r.node.turns.taken != 0 {
 		t.Errorf("all are loaded, and %d turns are still taken", r.node.turns.taken)
+	}
+}
+
+func TestAStarvedNodeGoesOnWarmingWithinItsBudget(t *testing.T) {
+	r, names := coldRig(t, 6)
+	r.node.Cores = 8
+	starved := spare.Reading{Elapsed: 50 * time.Millisecond, Cores: 8, Delay: time.Second, HasEdits: true}
+	r.node.Budget.Steer(starved)
+	r.node.Budget.Spend(spare.Warming, 100*time.Millisecond)
+	for _, name := range names {
+		r.Warm(name)
+	}
+	if r.StartJobs(); len(r.resident(names)) != 0 {
+		t.Errorf("%v are loading beyond the budget", r.resident(names))
+	}
+	r.node.Budget.Steer(starved)
+	if r.StartJobs(); len(r.resident(names)) != 4 {
+		t.Errorf("only %v are loading", r.resident(names))
 	}
 }
 
@@ -85,7 +104,7 @@ func TestAListedTextThatAwaitsItsTurnLosesNoLaterEdit(t *testing.T) {
 	donor.apply("lease", "a:1", text.Patch{Insert: "a"})
 	r := donor.blankCopy()
 	r.AddRecords(donor.answer(r.NextPage()), r)
-	r.node.turns.take(1, r.clock.Instant) // Another shard has the only one.
+	r.node.turns.take(1, 1, r.clock.Instant) // Another shard has the only one.
 	r.Warm("lease")
 
 	var batch kv.Batch
@@ -115,11 +134,11 @@ func TestAListedTextThatAwaitsItsTurnLosesNoLaterEdit(t *testing.T) {
 func TestATurnIsLeftForAFarBusierTextWhileThatAsks(t *testing.T) {
 	var all turns
 	now := mesh.Instant(time.Hour)
-	if !all.take(10, now) || all.take(1000, now) {
+	if !all.take(10, 1, now) || all.take(1000, 1, now) {
 		t.Fatal("there is not exactly one turn")
 	}
 	all.giveBack(1)
-	if all.take(10, now) || !all.take(10, now.Add(2*placeHeldFor)) {
+	if all.take(10, 1, now) || !all.take(10, 1, now.Add(2*placeHeldFor)) {
 		t.Error("the quiet text went first, or waits for one that has stopped asking")
 	}
 }

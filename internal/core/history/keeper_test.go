@@ -12,6 +12,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/chunk"
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/job"
+	"quillmesh.dev/quillmesh/internal/core/spare"
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
@@ -68,6 +69,22 @@ func TestAnIndexThatIsFarBehindWaitsForAQuietNodeOrForOneQuery(t *testing.T) {
 		if indexed := r.head().version.Vector; indexed != r.doc.Version() {
 			t.Errorf("%s: the index has %v of %v", name, indexed, r.doc.Version())
 		}
+	}
+}
+
+func TestAnIndexThatNobodyWaitsForIsMadeWithinTheBudget(t *testing.T) {
+	r := newRig(t, 0)
+	r.node.Budget.Steer(spare.Reading{HasEdits: true})
+	r.editSteadily(120)
+	if r.pass(time.Second); r.head().version.Sum() != 0 {
+		t.Fatalf("%d edits were indexed with no budget", r.head().version.Sum())
+	}
+	r.wantEntries(r.list(r.reader(), Query{}), r.made)
+
+	r.editSteadily(60)
+	r.node.Budget.Steer(spare.Reading{Elapsed: time.Second, Delay: time.Second, HasEdits: true})
+	if r.pass(time.Second); r.head().version.Vector != r.doc.Version() {
+		t.Errorf("a starved node's index has %v of %v", r.head().version.Vector, r.doc.Version())
 	}
 }
 
@@ -134,11 +151,11 @@ func TestAKeeperThatClosesDuringAJobGivesBackTheSpareTime(t *testing.T) {
 	r.editSteadily(20)
 	r.keeper.get(r.doc.Name()).behind = true
 	r.keeper.Advance(r.docs, r.clock, true)
-	if r.node.Spare.Available(document.Quiet, r.clock.Now) {
+	if r.node.Spare.Available(document.Quiet) {
 		t.Fatal("no job has the spare time")
 	}
 	r.keeper.Close()
-	if !r.node.Spare.Available(document.Quiet, r.clock.Now) {
+	if !r.node.Spare.Available(document.Quiet) {
 		t.Error("the other shards would never index again")
 	}
 }

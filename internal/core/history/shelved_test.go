@@ -59,7 +59,7 @@ func TestAnIndexThatHasMissedShelvedVersionsDecodesThemOnceForAWholeJob(t *testi
 	r.setLoad(document.Working)
 	r.node.Spare.Begin()
 	r.keystrokes(9000)
-	r.node.Spare.End(0, r.clock.Now)
+	r.node.Spare.End()
 	if r.keystrokes(2000); r.decodings > 0 {
 		t.Fatal("old versions were decoded for less than a job")
 	}

@@ -6,6 +6,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/dedup"
 	"quillmesh.dev/quillmesh/internal/core/entry"
 	"quillmesh.dev/quillmesh/internal/core/pool"
+	"quillmesh.dev/quillmesh/internal/core/spare"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
@@ -69,6 +70,9 @@ func (r *Replica) applyNext(site mesh.Site) bool {
 // backlog counts the entries that are committed and not yet applied.
 func (r *Replica) backlog() int { return int(r.logs.Committed().Sum() - r.state.Applied().Sum()) }
 
+// pricePerLedgerRow is about what it takes one core to decode, index and write a row that is copied.
+const pricePerLedgerRow = 2 * time.Microsecond
+
 // housekeep is the work of a tick that lets old text, entries and dedup records be forgotten.
 func (r *Replica) housekeep() {
 	if r.installing() {
@@ -87,9 +91,10 @@ func (r *Replica) housekeep() {
 	}
 	r.state.Archive.Advance(r.state.Stable(), r.archivedElsewhere())
 	// The ledger is in no hurry, and should not take bandwidth from the texts, of this shard or of any other.
-	if r.fetcher.CaughtUp() && r.state.Docs.HasAllTexts() && !r.config.Shared.transfers.Urgent() && r.yield().Allows(r.clock.Now) {
+	if r.fetcher.CaughtUp() && r.state.Docs.HasAllTexts() && !r.config.Shared.transfers.Urgent() && r.budgetForCopies().Allows(spare.Ledgers) {
 		if r.state.Archive.Backfill() {
-			r.yield().AskedForRows(min(r.state.Archive.Missing(), r.config.Tuning.FetchBytes/ledgerRowBytes), r.clock.Now)
+			rows := min(r.state.Archive.Missing(), r.config.Tuning.FetchBytes/ledgerRowBytes)
+			r.budgetForCopies().Spend(spare.Ledgers, time.Duration(rows)*pricePerLedgerRow)
 		}
 	}
 	r.giveUpRecords()

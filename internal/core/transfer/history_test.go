@@ -4,7 +4,6 @@ import (
 	"slices"
 	"strconv"
 	"testing"
-	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/chunk"
 	"quillmesh.dev/quillmesh/internal/core/document"
@@ -111,26 +110,4 @@ func TestTextsThatWereGivenUpDelayNoHistoryAndAreStillAskedFor(t *testing.T) {
 	}
 	r.store(2, last, 1)
 	r.runUntil(func() bool { return r.gaps[last] == nil || !r.gaps[last].Text })
-}
-
-func TestHistoryWaitsItsTurnWhileEditsAreLateAndATextDoesNot(t *testing.T) {
-	r := newHistoryRig(t)
-	r.giveHistory(1, 1)
-	r.snapshot("contract", 3)
-	r.yield.Set(true, 2)
-	const pause = 10 * time.Second
-	r.yield.AskedForRows(int(2*pause/timePerLedgerRow), r.now)
-	r.runUntil(r.hasContract)
-	if r.now.Sub(0) >= pause {
-		t.Errorf("the text came only after %v", r.now.Sub(0))
-	}
-	if r.runUntil(func() bool { return len(r.history) > 0 }); r.now.Sub(0) < pause {
-		t.Errorf("history came after %v", r.now.Sub(0))
-	}
-	if r.yield.nextAt.Load() <= int64(pause) {
-		t.Error("history does not put off the next request")
-	}
-	r.yield.AskedForRows(1<<40, r.now)
-	r.yield.Set(false, 2)
-	r.finishWithHistory(edits)
 }

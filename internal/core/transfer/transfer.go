@@ -15,6 +15,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/health"
 	"quillmesh.dev/quillmesh/internal/core/job"
+	"quillmesh.dev/quillmesh/internal/core/spare"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
@@ -50,7 +51,8 @@ type Config struct {
 	Start    job.Starter
 	Now      func() mesh.Instant
 	Window   *Window
-	Yield    *Yield
+	// Budget paces the copies that nobody waits for. It may be nil.
+	Budget *spare.Budget
 	// Pulls and Pushes count the chunks that have been asked for, or pushed, and are not yet written. They and Disk may be nil.
 	Pulls, Pushes *capacity.Share
 	Disk          *capacity.Disk

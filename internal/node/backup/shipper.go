@@ -14,6 +14,7 @@ import (
 	"filippo.io/age"
 	"golang.org/x/sync/errgroup"
 
+	"quillmesh.dev/quillmesh/internal/core/spare"
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/backup/objects"
@@ -42,7 +43,8 @@ type Source struct {
 	Hosted      func() Parts // what the node should ship
 	Full        func() Parts // of those, what it has a full copy of
 	Standing    func(mesh.Shard) Standing
-	CannotRead  func() // says that the disk may be damaged
+	CannotRead  func()        // says that the disk may be damaged
+	Budget      *spare.Budget // may be nil
 }
 
 const (
@@ -50,6 +52,8 @@ const (
 	cutEvery = 2 * time.Second
 	// A segment's rows are sized so that it is sent within about a second, since the next commits wait behind it.
 	leastRows, mostRows = 128 << 10, 8 << 20
+	// askBudgetEvery is for a base that waits between two regular segments. Each of those has rows too, so a base never stops.
+	askBudgetEvery = 50 * time.Millisecond
 	// stopWithin is how long a stop waits for the store.
 	stopWithin = 2 * time.Second
 )
@@ -370,7 +374,6 @@ func (s *Shipper) shipRun(parent context.Context, last stop) error {
 // slow to answer would never catch up with many small ones. While too much waits it cuts none, and leaves the tap to overflow.
 func (s *Shipper) keepCutting(ctx context.Context, c *cutter, p *pipe) (last *segment, err error) {
 	var rested <-chan time.Time
-	var took time.Duration
 	var isDue bool
 	for ticks, stopping := time.Tick(s.every), false; !stopping; {
 		select {
@@ -379,10 +382,17 @@ func (s *Shipper) keepCutting(ctx context.Context, c *cutter, p *pipe) (last *se
 				continue
 			}
 		case <-rested:
+			if !s.source.Budget.Allows(spare.Backups) {
+				rested = time.After(askBudgetEvery)
+				continue
+			}
 		case <-s.source.Tap.filling:
 		case <-p.drained:
-			if isDue || last.moreRows && last.rows > 0 {
-				rested = time.After(took) // A base takes half a core at most.
+			if isDue {
+				break
+			}
+			if last.moreRows && last.rows > 0 {
+				rested = time.After(0)
 			}
 			continue
 		case <-s.stopping:
@@ -401,7 +411,9 @@ func (s *Shipper) keepCutting(ctx context.Context, c *cutter, p *pipe) (last *se
 		if err := s.withDisk(func() (err error) { last, err = c.cut(rows); return err }); err != nil {
 			return nil, err
 		}
-		took, rested, isDue = time.Since(began), nil, false
+		if rested, isDue = nil, false; last.rows > 0 {
+			s.source.Budget.Spend(spare.Backups, time.Since(began))
+		}
 		p.bytes.Add(int64(last.bytes))
 		p.segments <- last
 	}

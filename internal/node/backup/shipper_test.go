@@ -12,6 +12,7 @@ import (
 
 	"filippo.io/age"
 
+	"quillmesh.dev/quillmesh/internal/core/spare"
 	"quillmesh.dev/quillmesh/internal/kv"
 )
 
@@ -216,6 +217,25 @@ func TestAStoreThatIsSlowToAnswerGetsItsBasesAndFallsNoFurtherBehind(t *testing.
 	w.sites = w.sites[1:]
 	w.shipAll()
 	w.store.change(func() { w.store.beforePut = func(context.Context) error { time.Sleep(2 * quickly); return nil } })
+	shipper := start(w.config, s.source, quickly)
+	defer shipper.Stop()
+	for i := range 3 {
+		s.set(63, "key", fmt.Sprint(i))
+		s.awaitShipped(shipper)
+		s.wantRestored(63)
+	}
+}
+
+func TestBasesAndCommitsAreShippedThoughTheNodeNeverHasTimeToSpare(t *testing.T) {
+	w := newWorld(t, time.Hour, 64<<20)
+	s := w.sites[0]
+	w.sites = w.sites[1:]
+	w.shipAll()
+	for i := range 40 { // The base takes several segments.
+		s.set(63, fmt.Sprint("row-", i), strings.Repeat("x", leastRows/2))
+	}
+	s.source.Budget = new(spare.Budget)
+	s.source.Budget.Steer(spare.Reading{HasEdits: true})
 	shipper := start(w.config, s.source, quickly)
 	defer shipper.Stop()
 	for i := range 3 {

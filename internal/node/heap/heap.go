@@ -29,7 +29,10 @@ const (
 	// Stacks are far slower to scan than the heap, and their goroutines are made to help. Thousands of open streams get up to busyRoom too.
 	roomPerStackByte = 16
 	// A starved node allocates slowly while waiting requests swell its heap. Pacing by that rate would take ever more of its CPU.
-	starvedPercent = 300
+	// A busy node has the same room beforehand, since fresh pages are dear just when it is starved.
+	// That room is at most one part in pressedShare of the limit, so that a large heap grows only by what is live.
+	pressedPercent = 300
+	pressedShare   = 5
 	// A start replays and loads at full speed, which looks both busy and starved. So at first
 	// neither lets the heap grow past startHeap, unless the node is busy with its clients' edits.
 	startTime = 15 * time.Second
@@ -99,8 +102,8 @@ func percent(live, stacks, perSecond uint64, age time.Duration) int {
 	if busy.Load() {
 		extra = max(extra, busyRoom)
 	}
-	if starved.Load() {
-		extra = max(extra, live*starvedPercent/100)
+	if busy.Load() || starved.Load() {
+		extra = max(extra, min(live*pressedPercent/100, max(uint64(limit.Load())/pressedShare, busyRoom)))
 	}
 	if age < startTime && !(busy.Load() && inService.Load()) {
 		extra = min(extra, startHeap-min(live, startHeap))

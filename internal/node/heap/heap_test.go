@@ -13,7 +13,7 @@ func TestAStarvedNodeCollectsNoMoreOftenAsItsHeapGrows(t *testing.T) {
 	}
 	Starved(true)
 	defer Starved(false)
-	if got := percent(live, 0, perSecond, time.Hour); got != starvedPercent {
+	if got := percent(live, 0, perSecond, time.Hour); got != pressedPercent {
 		t.Errorf("a starved node lets its heap grow by %d%%", got)
 	}
 }
@@ -26,7 +26,7 @@ func TestAStartGetsExtraRoomOnlyIfItsHeapIsSmall(t *testing.T) {
 	if got := percent(280<<20, 0, 15<<20, 2*time.Second); got != leastPercent {
 		t.Errorf("a starting node lets a large heap grow by %d%%", got)
 	}
-	if got := percent(60<<20, 0, 15<<20, 2*time.Second); got != starvedPercent {
+	if got := percent(60<<20, 0, 15<<20, 2*time.Second); got != pressedPercent {
 		t.Errorf("a starting node lets a small heap grow by %d%%", got)
 	}
 }
@@ -70,5 +70,23 @@ func TestABusyNodeGetsNoLessRoomThanItsRateEarns(t *testing.T) {
 	defer limit.Store(0)
 	if got := percent(256<<20, 0, 15<<20, time.Hour); got != 400 {
 		t.Errorf("its heap may grow by %d%%", got)
+	}
+}
+
+// The figures are those of a takeover at 50,000 edits a second on twelve machines.
+func TestATakeoverGrowsABusyNodesHeapOnlyByWhatIsLive(t *testing.T) {
+	const before, after = 1000 << 20, 1400 << 20
+	Working(12_500)
+	Busy(true)
+	limit.Store(15 << 30)
+	defer Working(0)
+	defer Busy(false)
+	defer Starved(false)
+	defer limit.Store(0)
+	room := func(live uint64) uint64 { return live / 100 * uint64(percent(live, 0, 200<<20, time.Hour)) }
+	steady := room(before)
+	Starved(true)
+	if starved := room(after); steady < 2<<30 || starved > steady+steady/20 {
+		t.Errorf("the room for garbage goes from %d MB to %d", steady>>20, starved>>20)
 	}
 }
