@@ -12,7 +12,7 @@ const (
 	// It is well above the delay at which work that can wait gives way, so that such work never starves a node.
 	starvedFrom = 2 * spare.LongDelay
 	// longestWait is what one goroutine's wait can count for, so that a single pause does not pass for starvation.
-	longestWait = 20 * time.Millisecond
+	longestWait = 10 * time.Millisecond
 	// lastingReadings is about how many readings the lasting delay covers.
 	lastingReadings = 16
 )

@@ -9,7 +9,7 @@ import (
 
 func TestStarvationNeedsLongWaitsThatLastAndEndsWithThem(t *testing.T) {
 	const brief, noticeable, long, endless = 0, 1, 2, 3
-	all := metrics.Float64Histogram{Counts: make([]uint64, 4), Buckets: []float64{math.Inf(-1), 0.0003, 0.001, 0.01, math.Inf(1)}}
+	all := metrics.Float64Histogram{Counts: make([]uint64, 4), Buckets: []float64{math.Inf(-1), 0.0003, 0.001, 0.008, math.Inf(1)}}
 	var q runQueue
 	for _, step := range []struct {
 		what     string
@@ -21,7 +21,7 @@ func TestStarvationNeedsLongWaitsThatLastAndEndsWithThem(t *testing.T) {
 		{"ordinary waits", 100, brief, 300 * time.Microsecond, false},
 		{"one long pause", 1, endless, longestWait, false},
 		{"waits below the threshold", 100, noticeable, time.Millisecond, false},
-		{"half a second of long waits", 10, long, 10 * time.Millisecond, true},
+		{"half a second of long waits", 10, long, 8 * time.Millisecond, true},
 		{"some relief", 100, noticeable, time.Millisecond, true},
 		{"ordinary waits again", 20, brief, 300 * time.Microsecond, false},
 	} {
