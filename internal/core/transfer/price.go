@@ -10,9 +10,9 @@ import (
 // A copy's cost is spread over links, jobs and the store's compactions, so it is counted at these prices and not timed.
 // Each is about what it takes one core of the node that receives it.
 const (
-	pricePerDocument = 150 * time.Microsecond
+	pricePerDocument = 200 * time.Microsecond
 	pricePerChunk    = 20 * time.Microsecond
-	pricePerByte     = 20 * time.Nanosecond
+	pricePerByte     = 35 * time.Nanosecond
 )
 
 func priceOf(id chunk.ID) time.Duration { return pricePerChunk + time.Duration(id.Size)*pricePerByte }
