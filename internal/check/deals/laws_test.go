@@ -223,3 +223,16 @@ func TestAReplyThatGaveANoticeIsNoAgreement(t *testing.T) {
 		t.Fatal(next)
 	}
 }
+
+func TestAPowerThatIsRewrittenAsFlatTextIsListedInEveryMode(t *testing.T) {
+	cluster := start(t)
+	for _, mode := range []string{"merge", "if_unchanged", "suggest"} {
+		d := begin(t, cluster, script{})
+		end := strings.Index(d.seen[0].Text, " euros")
+		d.post("structure", object{"author": "partner", "operations": []object{{"op": "format", "from": end - 1, "to": end, "set": object{"script": "super"}}}})
+		d.post("replace", object{"mode": mode, "old": "1,500,000 euros", "new": "1,500,007 euros"})
+		if signed, items := d.finish(), d.toCheck(); signed != "" || len(items) != 1 || items[0].Reason != "misread" {
+			t.Errorf("%s: signed %q, and listed %+v", mode, signed, items)
+		}
+	}
+}

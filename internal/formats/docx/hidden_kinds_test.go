@@ -98,3 +98,19 @@ func TestACleanExportHasAllTheWordsThatWordShows(t *testing.T) {
 			para(field("MACROBUTTON NoMacro Placeholder", "")))
 	o.wantInExport(true, map[string]bool{"Twice hidden": true, "Placeholder": true})
 }
+
+func TestNoTagOrMacroGoesOutFromOurOwnDraft(t *testing.T) {
+	const secret = "fallback_is_900"
+	tagged := func(content string) string {
+		return wrapped("sdt", wrapped("sdtPr", valued("tag", secret))+wrapped("sdtContent", content))
+	}
+	macros := `<w:fldChar w:fldCharType="begin">` + wrapped("ffData", valued("entryMacro", secret)+valued("exitMacro", secret)) + `</w:fldChar>`
+	form := strings.Replace(field("FORMTEXT", plain("thirty")), `<w:fldChar w:fldCharType="begin"/>`, macros, 1)
+	file := bodyFile(para(plain("The price is "), tagged(plain("1,000"))) + tagged(para(plain("It is due in "), form)) + para(plain("End.")))
+	n := &talks{opened: open(t, file), importIsOurs: true}
+	n.want("how often the firm's copy has it", strings.Count(partsOf(t, n.export(false))[mainPart], secret), 4)
+	sent := n.send()
+	n.want("how often the turn has it", strings.Count(partsOf(t, sent)[mainPart], secret), 0)
+	n.want("what that turn brings when it comes back", n.receive(sent), ReplyCounts{})
+	n.want("how often the clean export has it", strings.Count(partsOf(t, n.export(true))[mainPart], secret), 0)
+}

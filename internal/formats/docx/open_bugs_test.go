@@ -3,8 +3,6 @@ package docx
 import (
 	"fmt"
 	"regexp"
-	"slices"
-	"strings"
 	"testing"
 
 	"quillmesh.dev/quillmesh/internal/check/known"
@@ -32,28 +30,6 @@ func TestUnfixableRejectingOnlyOurMoveInLibreOfficeLeavesTheirInsertionTwice(t *
 	parts := partsOf(t, n.sendLawfully())
 	parts[mainPart] = regexp.MustCompile(`</?w:moveTo[^>]*>`).ReplaceAllString(parts[mainPart], "")
 	n.wantSame("rejecting ours and accepting theirs", resolved(t, zipOf(parts), them), resolved(t, n.theirs, everyone))
-}
-
-func TestBugAMovedClauseTakesItsSectionsEndAlong(t *testing.T) {
-	known.Bug(t, "moved-section-end", "the clauses are now in the schedule's section")
-	const others, last = "Fees fall due monthly.\nTerms run for a year.\n", "Law is English.\n"
-	o := open(t, bodyFile(para(plain("Fees fall due monthly."))+para(plain("Terms run for a year."))+
-		para(wrapped("pPr", "<w:sectPr/>"), plain("Law is English."))+para(plain("Schedule 1"))))
-	o.replace(others+last, last+others)
-	shape := regexp.MustCompile(`<w:sectPr|Fees|Terms|Law|Schedule`).FindAllString(partsOf(t, o.export(false))[mainPart], -1)
-	if slices.Index(shape, "<w:sectPr") < slices.Index(shape, "Fees") {
-		t.Errorf("the clauses are now in the schedule's section: %q", shape)
-	}
-}
-
-func TestBugAControlsTagGoesOutFromOurOwnDraft(t *testing.T) {
-	known.Bug(t, "control-tag", "the turn has the tag")
-	const tag = "fallback-is-900"
-	control := wrapped("sdt", wrapped("sdtPr", valued("tag", tag))+wrapped("sdtContent", plain("1,000")))
-	n := &talks{opened: open(t, bodyFile(para(plain("The price is "), control))), importIsOurs: true}
-	if strings.Contains(partsOf(t, n.send())[mainPart], tag) {
-		t.Error("the turn has the tag")
-	}
 }
 
 func TestBugAWordThatBeginsWithASymbolsLetterGoesOutInItsFont(t *testing.T) {

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/structure/operation"
 	"quillmesh.dev/quillmesh/internal/core/structure/read"
@@ -60,15 +59,44 @@ func TestOurNewRowIsListedIfTheyChangeTheColumnsWithoutSeeingIt(t *testing.T) {
 	}
 }
 
-func TestBugARowThatIsAddedUnderTheirPendingSwapOfColumnsIsListed(t *testing.T) {
-	known.Bug(t, "late-row-1", "whether the row is listed")
+func TestARowThatIsAddedUnderTheirPendingChangeOfColumnsIsListedOnceThatIsAccepted(t *testing.T) {
+	for theirs, hasOtherColumns := range map[string]bool{
+		"Item|Net|List‖Setup|90|100‖Support|180|200":                true,
+		"List|Item|Net‖100|Setup|90‖200|Support|180":                true,
+		"Item|Net‖Setup|90‖Support|180":                             true,
+		"Item|Net|List‖Setup|90|100‖Support|180|200‖Audit|270|300":  true,
+		"Item|Gross|Net‖Setup|110|90‖Support|200|180‖Audit|300|270": false,
+	} {
+		for _, verdict := range []review.Act{review.Accepted, review.Rejected} {
+			for _, addsRow := range []bool{true, false} {
+				n := &talks{opened: open(t, fileOfCells(pricesFile)), theirs: fileOfCells(pricesFile)}
+				n.send()
+				if n.receive(fileOfCells(theirs)); addsRow {
+					at, _ := n.find("Setup")
+					n.operate(operation.Operation{Op: "insert_row", At: at, After: true})
+					at, _ = n.find("\n\nSupport")
+					n.Patch(0, at, 0, "50")
+				}
+				for _, s := range n.at(0).Suggestions {
+					if !s.Outdated {
+						n.decide(s.ID, verdict)
+					}
+				}
+				what := fmt.Sprintln(theirs, verdict, addsRow, n.Open(0).ToCheck())
+				n.want("whether the row is listed after "+what, n.isListed(read.Table), hasOtherColumns && addsRow && verdict == review.Accepted)
+				n.want("whether anything else is after "+what, !addsRow && n.isListed(read.Wording), false)
+			}
+		}
+	}
+}
+
+func TestTheirSwapOfColumnsIsListedWhileOnlySomeOfItsRowsAreAccepted(t *testing.T) {
 	n := &talks{opened: open(t, fileOfCells(pricesFile)), theirs: fileOfCells(pricesFile)}
 	n.send()
 	n.receive(fileOfCells("Item|Net|List‖Setup|90|100‖Support|180|200"))
-	at, _ := n.find("Setup")
-	n.operate(operation.Operation{Op: "insert_row", At: at, After: true})
-	at, _ = n.find("\n\nSupport")
-	n.Patch(0, at, 0, "50")
-	n.decideAll(review.Accepted)
-	n.want("whether the row is listed", n.isListed(read.Table), true)
+	all := n.at(0).Suggestions
+	for i, s := range all {
+		n.decide(s.ID, review.Accepted)
+		n.want(fmt.Sprint("whether it is listed after ", i+1, " of ", len(all)), n.isListed(read.Wording), i+1 < len(all))
+	}
 }

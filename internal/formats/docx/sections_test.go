@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
+	"quillmesh.dev/quillmesh/internal/core/structure/operation"
 	"quillmesh.dev/quillmesh/internal/formats/docx/internal/markup"
 )
 
@@ -115,4 +117,71 @@ func TestASectionsEndGoesOutOnceWhereverItsParagraphIsMovedOrSplit(t *testing.T)
 	o.replace(" here.", "\nhere.")
 	shape := regexp.MustCompile(`<w:sectPr|Fees|Goods|here|End`).FindAllString(partsOf(t, o.export(false))[mainPart], -1)
 	o.want("the export", shape, []string{"Fees", "Goods", "<w:sectPr", "here", "End"})
+}
+
+// The law: a clause that is moved changes no other's section. Nor does a section's end stay behind when all its clauses go.
+func TestAMoveLeavesEveryOtherClauseInItsSection(t *testing.T) {
+	names := strings.Fields("Fees Term Law Schedule Prices Rebates Annex Forms")
+	sectionsOf := func(file []byte) map[string]string {
+		of, waiting := map[string]string{}, []string(nil)
+		for p := range strings.SplitSeq(partsOf(t, file)[mainPart], "</w:p>") {
+			waiting = append(waiting, regexp.MustCompile(strings.Join(names, "|")).FindAllString(p, -1)...)
+			if width := regexp.MustCompile(`pgSz w:w="(\d+)"`).FindStringSubmatch(p); width != nil {
+				for ; len(waiting) > 0; waiting = waiting[1:] {
+					of[waiting[0]] = width[1]
+				}
+			}
+		}
+		return of
+	}
+	for _, endsAreEmpty := range []bool{false, true} {
+		body := ""
+		for i, name := range names {
+			words, end := plain(name+" has its words."), wrapped("pPr", fmt.Sprintf(`<w:sectPr><w:pgSz w:w="%d"/></w:sectPr>`, 9000+i))
+			switch {
+			case i%3 != 2:
+				body += para(words)
+			case endsAreEmpty:
+				body += para(words) + para(end)
+			default:
+				body += para(end, words)
+			}
+		}
+		file := bodyFile(body + `<w:sectPr><w:pgSz w:w="9999"/></w:sectPr>`)
+		was := sectionsOf(file)
+		for _, moved := range [][2]int{{0, 1}, {1, 2}, {2, 3}, {1, 3}, {3, 4}, {5, 6}, {6, 7}, {3, 6}} {
+			for place := range names {
+				if isWholeSection := moved[1]-moved[0] == 3; moved[0] <= place && place <= moved[1] || isWholeSection && place != 0 {
+					continue
+				}
+				o := open(t, file)
+				from, _ := o.find(names[moved[0]])
+				to, _ := o.find(names[moved[1]])
+				at, _ := o.find(names[place])
+				patches := []operation.Patch{{At: at, Copy: &operation.Copy{From: from, To: to}}, {At: from, Delete: to - from}}
+				if at > from {
+					slices.Reverse(patches)
+				}
+				o.paste(o.Sheet(0), patches...)
+				is := sectionsOf(o.export(true))
+				for i, name := range names {
+					if (i < moved[0] || i >= moved[1] || moved[1]-moved[0] == 3) && is[name] != was[name] {
+						t.Errorf("%v before %s, with empty ends %t: the sections %v became %v", names[moved[0]:moved[1]], names[place], endsAreEmpty, was, is)
+						break
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestASectionsEndStaysWhenItsClauseIsRetypedFurtherUp(t *testing.T) {
+	const others, last = "Fees fall due monthly.\nTerms run for a year.\n", "Law is English.\n"
+	file := bodyFile(para(plain("Fees fall due monthly.")) + para(plain("Terms run for a year.")) +
+		para(wrapped("pPr", "<w:sectPr/>"), plain("Law is English.")) + para(plain("Schedule 1")))
+	n := &talks{opened: open(t, file), theirs: file}
+	n.replace(others+last, last+others)
+	shape := regexp.MustCompile(`<w:sectPr|Fees|Terms|Law|Schedule`).FindAllString(partsOf(t, n.export(false))[mainPart], -1)
+	n.want("the export", shape, []string{"Law", "Fees", "<w:sectPr", "Terms", "Schedule"})
+	n.want("what the turn brings when it comes back", n.receive(n.sendLawfully()), ReplyCounts{})
 }

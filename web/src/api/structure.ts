@@ -57,5 +57,6 @@ export interface ItemToCheck extends rest.ItemToCheck {
     | "mixed_words"
     | "displaced"
     | "half_move"
+    | "misread"
     | "unreverted";
 }

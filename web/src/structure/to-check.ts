@@ -39,7 +39,7 @@ const reasons: Record<ItemToCheck["reason"], string> = {
   out_of_date: "The headings have changed. Update it in Word.",
   rivals: "It was changed in two ways at once. This is what is kept. Change it if need be, and confirm it.",
   torn: "These lines cut a table in two. Put the cursor before or behind them, and place them on that side.",
-  in_row: "An edit may have left this row's words under the wrong headings. Put them in the right cells, and confirm.",
+  in_row: "These words may be under the wrong headings, or be meant as a row. Put them in the right cells if need be, and confirm.",
   in_cell: "An edit put these lines in a table. If they belong outside, put the cursor there, and place them.",
   new_clause: "These lines came as plain text. Give each the style of a heading or of body text, as it should be, and confirm them.",
   unseen: "Words here were moved, cut or rewritten while somebody else formatted them. Format them again if need be.",
@@ -56,6 +56,7 @@ const reasons: Record<ItemToCheck["reason"], string> = {
   mixed_words: "These words came from an unsettled conflict, so two wordings may run together. Correct them if need be, and confirm them.",
   displaced: "A conflict was settled here after the words around it had gone. Remove any stray words, and confirm it.",
   half_move: "Only a part of their move or rewording is accepted, so words may be doubled or lost. Accept the rest, or confirm this.",
+  misread: "This was rewritten as plain text, which does not show that words are raised or struck out. Correct it if need be, and confirm it.",
   unreverted: "A revert has left this clause alone, since it was moved or changed meanwhile. Correct it by hand, and confirm it.",
   in_text: "Word hides these words, but agents can read them. Confirm to take them out of the text.",
 };

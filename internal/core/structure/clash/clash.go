@@ -27,6 +27,7 @@ const (
 	Displaced   Reason = "displaced"    // a conflict was settled after the words around it had gone
 	HalfMove    Reason = "half_move"    // only some of the suggestions that make a file's move have been accepted
 	Unreverted  Reason = "unreverted"   // a revert has left it, since others have moved or changed it
+	Misread     Reason = "misread"      // a writer who saw only the text has changed raised words, or worked beside some that are struck out
 )
 
 // Item is a paragraph that is listed.

@@ -29,6 +29,7 @@ func Tie(p *sheet.Plan, suggestions []string, words string) {
 
 // NoteAccepted is for a plan that has accepted a suggestion at an offset.
 func NoteAccepted(p *sheet.Plan, suggestion string, at int) {
+	listLateRows(p, suggestion)
 	if p.Value(piecePrefix+suggestion) != "" {
 		p.SetValue(piecePrefix+suggestion, accepted+string(p.ParagraphAt(at).ID()))
 	}

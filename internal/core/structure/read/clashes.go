@@ -3,6 +3,7 @@ package read
 import (
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure/clash"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 )
 
 // Wording is the Kind of a paragraph that may read as nobody meant.
@@ -18,4 +19,9 @@ func (d *Document) clashesToCheck() (items []Item) {
 		items = append(items, it)
 	}
 	return items
+}
+
+// HasMoved reports whether the paragraph with a number in the imported file has ever been moved.
+func (d *Document) HasMoved(source int) bool {
+	return clash.HasMoved(d.Sheet, vocab.File("").ParagraphID(source))
 }

@@ -201,7 +201,7 @@ func (d *Document) Sections() []vocab.PlacedSection {
 		taken[lines[i].Source] = true
 		lines[i].Continues = i > 0 && lines[i].Source == 0 && vocab.ContinuesSection(d.Sheet, all[i-1].Props(), p.Props())
 	}
-	return vocab.PlaceSections(recorded, lines)
+	return vocab.PlaceSections(recorded, lines, d.HasMoved)
 }
 
 // HiddenWords returns the ranges of the text that Word would hide, by their own look, its style, or their paragraph's.

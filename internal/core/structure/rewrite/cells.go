@@ -141,17 +141,41 @@ func (c *change) possibleFirstRows(r region) int {
 	if first.heir <= r.new.from || !isInTable(first.mark) || isInTable(c.markAt(start-1)) {
 		return 0
 	}
-	cells := map[string]bool{}
-	for line := range c.base.Paragraphs(start, c.base.Len()) {
-		if !isInOne(grid.Row, first.mark, line.Mark) {
-			break
-		}
-		cells[pathOf(line.Mark)] = true
-	}
-	if added := first.heir - r.new.from; len(cells) > 1 && added%len(cells) == 0 {
+	if added := first.heir - r.new.from; wouldFillRows(added, c.base, start) {
 		return added
 	}
 	return 0
+}
+
+// wouldFillRows reports whether so many lines would just fill rows like the one at an offset, and that has several cells.
+func wouldFillRows(lines int, s *sheet.Sheet, at int) bool {
+	cells := map[string]bool{}
+	for line := range s.Paragraphs(rowStart(s, at), rowEnd(s, at)) {
+		cells[pathOf(line.Mark)] = true
+	}
+	return len(cells) > 1 && lines%len(cells) == 0
+}
+
+// listPossibleLastRows is for the lines that are added just behind a table. They become paragraphs, but one offset is both there and at the start of a further row.
+func (c *change) listPossibleLastRows(p *sheet.Plan) {
+	for _, r := range c.regions {
+		for i := r.new.from; i < r.new.to; i++ {
+			first, worded := i, 0
+			for ; i < r.new.to && c.isAdded(i); i++ {
+				if c.new.hasWords(c.new.lines[i].tokens) {
+					worded++
+				}
+			}
+			if worded < 2 {
+				continue
+			}
+			if from := c.new.start(first); isInTable(markAt(p.Sheet, from-1)) && wouldFillRows(i-first, p.Sheet, from-1) {
+				for _, line := range slices.Collect(p.Paragraphs(from, c.new.end(i-1).at)) {
+					p.SetParagraph(line.From, p.Copy(with(line.Mark, vocab.DoubtKey, vocab.InRow+p.Edit())))
+				}
+			}
+		}
+	}
 }
 
 func (c *change) markAt(offset int) sheet.Mark { return markAt(c.base, offset) }

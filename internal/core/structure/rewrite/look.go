@@ -162,7 +162,7 @@ func (c *change) lookOfGap(gap bounds) (_ text.Look, replaced bounds, found bool
 // meaningOnly takes from a look what changes the meaning of words, unless another look has that too. A writer who sees only the text does not
 // know that a neighbour is struck out or raised.
 func meaningOnly(look, other text.Look) text.Look {
-	for _, key := range [...]string{"strike", "script"} {
+	for _, key := range [...]string{vocab.StrikeKey, vocab.ScriptKey} {
 		if look.Get(key) != other.Get(key) {
 			look = look.With(key, "")
 		}

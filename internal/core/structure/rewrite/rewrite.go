@@ -103,6 +103,9 @@ func follow(p *sheet.Plan, patches []text.Patch, looks []text.Look, mendsRows bo
 	c.keepLooks(p)
 	c.keepParagraphs(p)
 	c.shapeClauses(p)
+	if mendsRows {
+		c.listPossibleLastRows(p)
+	}
 	c.keepObjects(p)
 	c.keepForeseen(p)
 }

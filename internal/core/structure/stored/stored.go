@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"iter"
 	"maps"
+	"slices"
 
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/sheet"
@@ -295,9 +296,19 @@ func (v *Version) emit(p *sheet.Plan, strength text.Strength, accepts *review.Su
 	clash.ListMixed(p, mixed)
 	hasNoted := clash.Note(p, e, strength) || len(mixed) > 0
 	hasNoted = accepts == nil && v.listOwnRaces(p, e) || hasNoted
+	hasNoted = isPlain && isWrittenUnseen(e, accepts) && clash.ListMisread(p, e.Patches) || hasNoted
 	if strength == text.Editing && read.RecordTypedCitations(p, meanings, isPlain) || hasNoted {
 		emitValuesAgain(p, strength, e)
 	}
+}
+
+// isWrittenUnseen reports whether a plain edit's writer may have seen only the text. The editor's plain edits only type, or only delete.
+func isWrittenUnseen(e *text.Edit, accepts *review.Suggestion) bool {
+	if accepts != nil && accepts.Mode != review.Suggest {
+		return accepts.Mode != review.Settle
+	}
+	isByAgent := e.Author.Agent || accepts != nil && accepts.Author.Agent
+	return isByAgent || slices.ContainsFunc(e.Patches, func(p text.Patch) bool { return p.Delete > 0 && p.Insert != "" })
 }
 
 func everything(from, to int) iter.Seq2[int, int] {

@@ -26,7 +26,8 @@ type racing struct {
 	*rand.Rand
 	races    [mesh.Sites][]document.Race
 	count    int
-	isBehind bool // its checks do not compare
+	author   text.Author // of its next edits
+	isBehind bool        // its checks do not compare
 }
 
 func startRacing(seed uint64) *racing {
@@ -57,7 +58,7 @@ func (r *racing) anySite() mesh.Site { return mesh.Site(r.IntN(mesh.Sites)) }
 
 func (r *racing) newEdit(site mesh.Site, base mesh.Vector) *text.Edit {
 	r.count++
-	return &text.Edit{Site: site, Base: base, Seen: r.Docs[site].Version(), Key: uint64(r.count), ID: fmt.Sprint("w:", r.count)}
+	return &text.Edit{Site: site, Author: r.author, Base: base, Seen: r.Docs[site].Version(), Key: uint64(r.count), ID: fmt.Sprint("w:", r.count)}
 }
 
 func (r *racing) plain(site mesh.Site, base mesh.Vector, patches ...text.Patch) {

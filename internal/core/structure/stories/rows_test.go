@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/structure/read"
 )
 
@@ -80,6 +79,7 @@ func TestAPlainEditLeavesEachFigureUnderItsHeadingsOrIsListed(t *testing.T) {
 		case "move a row":
 			want = slices.Insert(slices.Delete(want, k, k+1), 1+r.IntN(len(old)-1), old[k])
 		case "add a row":
+			k += r.IntN(2) // It may follow the last.
 			want = slices.Insert(want, k, drawRow(r, columns))
 			want[k][c] = "new words" // A second copy of the last row could as well be paragraphs behind the table.
 		case "remove a column":
@@ -127,8 +127,7 @@ func TestARowThatLosesACellIsListedUntilItIsConfirmed(t *testing.T) {
 	s.settle(read.InRow, "Tea\n10", op{Op: "confirm"})
 }
 
-func TestBugARowThatIsInsertedBehindATableIsARowOrIsListed(t *testing.T) {
-	known.Bug(t, "last-row-1", "site 0 has")
+func TestARowThatIsInsertedBehindATableIsARowOrIsListed(t *testing.T) {
 	s := begin(t, "Tea\n10\nend\n")
 	s.do(0, "Tea\n10\n", op{Op: "make_table", Columns: 2})
 	s.insertAfter(0, "10\n", "Rum\n20\n")

@@ -37,9 +37,39 @@ func ContinuesSection(s *sheet.Sheet, before, props sheet.Props) bool {
 	return DefOf(before) == DefOf(props) && before.Get(PathKey) == props.Get(PathKey) && Definition(s, DefOf(props)).Get(EndsSectionKey) != ""
 }
 
+// EndOfSection gives the line that ends the section of the file's paragraphs after one number and up to another. It is given the line that the last of those has become.
+// The end does not go with that paragraph if others of the section stay behind, or come to follow it.
+func EndOfSection(lines []Line, own, after, upTo int, hasMoved func(source int) bool) int {
+	isMember := func(i int) bool { return after < lines[i].Source && lines[i].Source <= upTo }
+	end := own
+	followsMoved := own > 0 && lines[own].To == lines[own-1].To+1 && isMember(own-1) && hasMoved(lines[own-1].Source) // No move of an empty line is logged.
+	if followsMoved || hasMoved(upTo) {
+		for i := range lines {
+			if isMember(i) && lines[i].Source != upTo && !hasMoved(lines[i].Source) {
+				end = i
+			}
+		}
+	}
+	last := end // of the lines that are the section's or new
+	for ; last+1 < len(lines) && (isMember(last+1) || lines[last+1].Source == 0); last++ {
+		if isMember(last + 1) {
+			end = last + 1
+		}
+	}
+	if lines[end].Source == upTo || end == own {
+		return own
+	}
+	for ; last >= end; last-- {
+		if !lines[last].IsHeld {
+			return last
+		}
+	}
+	return own
+}
+
 // PlaceSections says where each of a file's now ends. The end of a section outlives its paragraph. It is then on the last
 // free paragraph of those that lie before the file's next, or else on the one before those.
-func PlaceSections(recorded []Section, lines []Line) (placed []PlacedSection) {
+func PlaceSections(recorded []Section, lines []Line, hasMoved func(source int) bool) (placed []PlacedSection) {
 	last, recorded := recorded[len(recorded)-1], recorded[:len(recorded)-1]
 	var imported []int // indexes of lines, by their Source
 	for i, line := range lines {
@@ -56,13 +86,18 @@ func PlaceSections(recorded []Section, lines []Line) (placed []PlacedSection) {
 		return imported[k], isOwn
 	}
 	ends := map[int]Section{} // by the index of their line
+	after := 0
 	for _, s := range recorded {
 		if i, isOwn := find(s); isOwn {
 			for i+1 < len(lines) && lines[i+1].Continues {
 				i++
 			}
+			if !s.IsTracked {
+				i = EndOfSection(lines, i, after, s.End, hasMoved)
+			}
 			ends[i] = s
 		}
+		after = s.End
 	}
 	searched := map[int]int{} // by the line before which some sections must end, the last line that has been tried
 	for _, s := range slices.Backward(recorded) {

@@ -23,5 +23,5 @@ func (d *Document) sections() []vocab.PlacedSection {
 	for i := range all {
 		lines[i] = vocab.Line{To: all[i].To, Source: all[i].Source(), IsHeld: len(all[i].Path()) > 0}
 	}
-	return vocab.PlaceSections(recorded, lines)
+	return vocab.PlaceSections(recorded, lines, func(int) bool { return false }) // That format logged no moves.
 }

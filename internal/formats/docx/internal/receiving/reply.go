@@ -126,6 +126,7 @@ func Receive(ctx context.Context, doc writing.Document, reviewed review.Text, pl
 	}
 	r.Unanswered = r.unanswered()
 	r.recordCitations()
+	r.expectColumns()
 	return r.finish(), nil
 }
 

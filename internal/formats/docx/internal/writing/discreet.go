@@ -217,12 +217,15 @@ func (d *Discretion) withoutOurChanges(whole *ooxml.Node) string {
 	})
 }
 
+// automation is what a control or a form's field tells our own programs, and no reader.
+var automation = markup.SetOf("tag entryMacro exitMacro")
+
 // undescribed also leaves a form only the value that it shows.
 func undescribed(whole *ooxml.Node) string {
 	goes := map[*ooxml.Node]bool{}
 	return markup.Rewriting(whole, func(n *ooxml.Node) (open, end string, keepsContent bool) {
 		switch {
-		case descriptions[n.Name] || n.Name == "smartTagPr" || n.Name == "customXmlPr" || goes[n]:
+		case descriptions[n.Name] || n.Name == "smartTagPr" || n.Name == "customXmlPr" || automation[n.Name] || goes[n]:
 			return "", "", false
 		case n.Name == "sdt" && !story.HoldsText(n.Child("sdtContent")): // Its title and its choices would tell what was hidden in it.
 			goes[n.Child("sdtPr")] = true

@@ -164,15 +164,11 @@ func (e *Exporter) layOut() {
 		DropHidden(e.Lines, e.importedHidden())
 	}
 	for i := range e.Lines {
-		l := &e.Lines[i]
-		l.Section = e.sourceOf(l).Section
-		if i > 0 && l.Source == 0 && l.Mark.Inserted == nil && e.Lines[i-1].Section != "" && vocab.ContinuesSection(e.Doc.Sheet, e.Lines[i-1].Props, l.Props) {
-			l.Section, e.Lines[i-1].Section = e.Lines[i-1].Section, ""
-		}
 		if e.edition == Outgoing {
 			dropEmptyLinks(e.Lines[i].Pieces)
 		}
 	}
+	e.endSections()
 	e.adopt()
 }
 

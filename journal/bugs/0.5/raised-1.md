@@ -1,0 +1,13 @@
+# A power was signed as a plain figure
+
+Status: fixed. Found by an independent check.
+
+**How it showed.** Flat text shows 10⁶ as 106. An agent rewrote that to 107, which was signed with nothing listed. An agent also built on a "not" that was struck out.
+
+**Cause.** Nothing asked whether a plain edit had met the two looks that change what words mean.
+
+**Fix.** The line is listed as `misread` if a writer of flat text leaves new raised words, changes a figure that has a raised part, or works within 80 characters of struck words in that line. Keeping the 7 raised would be a guess: the agent may have meant a hundred and seven. Such a writer is an agent, or sends a guarded edit, or a patch that replaces. The editor's plain edits only type or only delete, so a person's keys list nothing. An ordinal's raised ending lists nothing when its figure changes.
+
+**Test.** `TestAWriterOfFlatTextChangesNoRaisedOrStruckWordsUnlisted`, `TestAPowerThatIsRewrittenAsFlatTextIsListedInEveryMode`.
+
+**Cost.** Such an edit reads the looks within 80 characters of each patch. A look that comes only from a style is not seen.
