@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+
+	"quillmesh.dev/quillmesh/client/rest"
 )
 
 // WordReport says what an import found in a Word file.
@@ -55,7 +57,7 @@ func (c *Client) ExportWordWith(ctx context.Context, doc string, options WordOpt
 	return c.download(ctx, request{path: docPath(doc) + "/docx", query: query}, copyFile(to))
 }
 
-// Layout says which cells hold some paragraphs. docs/structure.md describes the whole answer.
+// Layout says which cells hold some paragraphs, and what formatting and fields those have. docs/structure.md describes the whole answer.
 type Layout struct {
 	Version    string `json:"version"`
 	Structured bool   `json:"structured"` // false if the whole document is plain text
@@ -67,6 +69,8 @@ type Layout struct {
 			Row   string `json:"row"`
 			Cell  string `json:"cell"`
 		} `json:"cells"`
+		Runs   []rest.RunView `json:"runs"`
+		Fields []rest.Field   `json:"fields"`
 	} `json:"paragraphs"`
 	Next int `json:"next"` // where the rest of the range begins, or 0
 }

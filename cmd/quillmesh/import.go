@@ -205,6 +205,9 @@ func replaceText(ctx context.Context, c *client.Client, doc, text, base string) 
 	if err != nil {
 		return err
 	}
+	if text, err = withStoredReferences(ctx, c, doc, seen, text); err != nil {
+		return err
+	}
 	// The text may have other line ends than \n, which reading the file has made plain. That is no change of its user's.
 	text = redline.KeepForms(seen.Text, textfile.WithPlainLineEnds(seen.Text), text, compareSteps)
 	writer, err := importWriter(ctx, c, seen.Version+" "+text)

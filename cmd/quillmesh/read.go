@@ -33,8 +33,10 @@ func init() {
 		if doc.Stale {
 			fmt.Fprintf(os.Stderr, "quillmesh: %s is stale, and may lack the last %d ms of edits\n", doc.Site, doc.StalenessMS)
 		}
-		_, err = fmt.Print(doc.Text)
-		return err
+		if _, err = fmt.Print(doc.Text); err != nil {
+			return err
+		}
+		return tellOfStaleReferences(ctx, c, args[0], doc.Version, *options.Range)
 	}).Flags()
 	flags.IntVar(&options.Range.From, "from", 0, "start at this character")
 	flags.IntVar(&options.Range.To, "to", 0, "stop before this character")
@@ -68,8 +70,8 @@ func init() {
 		var doc client.Document
 		if name != "" {
 			doc.Text, err = c.ReadNamed(ctx, args[0], name)
-		} else {
-			doc, err = c.Read(ctx, args[0], client.ReadOptions{Fresh: true})
+		} else if doc, err = c.Read(ctx, args[0], client.ReadOptions{Fresh: true}); err == nil {
+			doc.Text, err = exportedText(ctx, c, args[0], doc)
 		}
 		if err != nil {
 			return err

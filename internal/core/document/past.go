@@ -112,6 +112,15 @@ func (p *Past) images() []Image {
 // TextAt makes a text whose newest version is the given one, which must include all that its edits had seen.
 // It starts from the latest image that leads there: one of the document's own, or of the others. The text has no conflicts.
 func (p *Past) TextAt(version mesh.Vector, others []Image) (*text.Doc, error) {
+	return p.textAt(version, others, (*text.Doc).IgnoreConflicts)
+}
+
+// TextWithConflictsAt takes more time and memory. An image that was itself made by TextAt lacks the conflicts that had arisen by then.
+func (p *Past) TextWithConflictsAt(version mesh.Vector, others []Image) (*text.Doc, error) {
+	return p.textAt(version, others, (*text.Doc).HeedConflicts)
+}
+
+func (p *Past) textAt(version mesh.Vector, others []Image, prepare func(*text.Doc)) (*text.Doc, error) {
 	if err := p.listAll(); err != nil {
 		return nil, err
 	}
@@ -119,7 +128,7 @@ func (p *Past) TextAt(version mesh.Vector, others []Image) (*text.Doc, error) {
 	slices.SortStableFunc(images, func(a, b Image) int { return cmp.Compare(b.Version.Sum(), a.Version.Sum()) })
 	failure := ErrNotHeld
 	for _, image := range images {
-		t, err := p.replayFrom(image, version)
+		t, err := p.replayFrom(image, version, prepare)
 		if !errors.Is(err, chunk.ErrMissing) { // A newer image may just have taken this one's place.
 			return t, err
 		} else if errors.Is(err, chunk.ErrDamaged) {
@@ -129,12 +138,12 @@ func (p *Past) TextAt(version mesh.Vector, others []Image) (*text.Doc, error) {
 	return nil, failure
 }
 
-func (p *Past) replayFrom(image Image, version mesh.Vector) (t *text.Doc, err error) {
+func (p *Past) replayFrom(image Image, version mesh.Vector, prepare func(*text.Doc)) (t *text.Doc, err error) {
 	t, err = decodeImage(image.Store, p.Name, image.Chunks, p.Stopped)
 	if err != nil {
 		return nil, err
 	}
-	t.IgnoreConflicts()
+	prepare(t)
 	return t, p.replayTo(t, version)
 }
 

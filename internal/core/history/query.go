@@ -373,9 +373,18 @@ func (r *Reader) Weight(version mesh.Vector) int {
 }
 
 // TextAt replays the history to a version of any site. It does not need the index to have come so far, nor the Reader to be open.
-func (r *Reader) TextAt(version mesh.Vector) (t *text.Doc, err error) {
+func (r *Reader) TextAt(version mesh.Vector) (*text.Doc, error) {
+	return r.replayBy(r.past.TextAt, version)
+}
+
+// TextWithConflictsAt is for a version that may be signed or restored.
+func (r *Reader) TextWithConflictsAt(version mesh.Vector) (*text.Doc, error) {
+	return r.replayBy(r.past.TextWithConflictsAt, version)
+}
+
+func (r *Reader) replayBy(replay func(mesh.Vector, []document.Image) (*text.Doc, error), version mesh.Vector) (t *text.Doc, err error) {
 	err = document.Contain(func() (err error) {
-		t, err = r.past.TextAt(version, r.head.imagesIn(r.past))
+		t, err = replay(version, r.head.imagesIn(r.past))
 		return err
 	})
 	return t, err

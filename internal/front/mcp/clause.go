@@ -1,6 +1,7 @@
 package mcp
 
 import (
+	"cmp"
 	"context"
 
 	"quillmesh.dev/quillmesh/client"
@@ -15,6 +16,7 @@ type clauseInput struct {
 
 type clauseOutput struct {
 	client.Clause
+	unshown
 	Truncated bool `json:"truncated,omitempty" jsonschema:"very long notes, suggestions or comments have been cut short"`
 }
 
@@ -51,5 +53,9 @@ func readClause(ctx context.Context, c *client.Client, in clauseInput) (clauseOu
 	for i := range found.Comments {
 		list.shortenComment(&found.Comments[i])
 	}
-	return clauseOutput{found, list.Truncated}, err
+	out := clauseOutput{Clause: found, Truncated: list.Truncated}
+	if err == nil {
+		out.unshown, err = unshownIn(ctx, c, in.Doc, found.Version, client.Range{From: found.From, To: cmp.Or(found.Next, found.To)})
+	}
+	return out, err
 }

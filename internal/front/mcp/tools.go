@@ -9,6 +9,7 @@ import (
 	"math"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	sdk "github.com/modelcontextprotocol/go-sdk/mcp"
 
@@ -112,10 +113,23 @@ type searchInput struct {
 	Context int    `json:"context,omitempty" jsonschema:"characters on each side; 60 if absent"`
 }
 
-func search(ctx context.Context, c *client.Client, in searchInput) (client.Found, error) {
+type searchOutput struct {
+	client.Found
+	unshown
+}
+
+func search(ctx context.Context, c *client.Client, in searchInput) (out searchOutput, err error) {
 	fit := longestRead / max(1, 2*in.Context+len(in.Q))
 	limit := min(cmp.Or(in.Limit, usualMatches), mostMatches, max(1, fit))
-	return c.Search(ctx, in.Doc, in.Q, client.SearchOptions{ReadOptions: in.options(), MatchCase: in.Case, Limit: limit, Context: in.Context})
+	if out.Found, err = c.Search(ctx, in.Doc, in.Q, client.SearchOptions{ReadOptions: in.options(), MatchCase: in.Case, Limit: limit, Context: in.Context}); err != nil {
+		return out, err
+	}
+	var shown []client.Range
+	for _, m := range out.Matches {
+		shown = append(shown, client.Range{From: m.From - utf8.RuneCountInString(m.Before), To: m.To + utf8.RuneCountInString(m.After)})
+	}
+	out.unshown, err = unshownIn(ctx, c, in.Doc, out.Version, shown...)
+	return out, err
 }
 
 type readInput struct {
@@ -131,6 +145,7 @@ type readOutput struct {
 	Length  int    `json:"length" jsonschema:"of the whole document"`
 	Stale   bool   `json:"stale"`
 	Next    int    `json:"next,omitempty" jsonschema:"where the text stops, if the range was too long"`
+	unshown
 }
 
 func read(ctx context.Context, c *client.Client, in readInput) (readOutput, error) {
@@ -139,6 +154,9 @@ func read(ctx context.Context, c *client.Client, in readInput) (readOutput, erro
 	out := readOutput{Text: d.Text, Version: d.Version, Length: d.Length, Stale: d.Stale}
 	if to < min(in.To, d.Length) {
 		out.Next = to
+	}
+	if err == nil {
+		out.unshown, err = unshownIn(ctx, c, in.Doc, d.Version, client.Range{From: in.From, To: min(to, d.Length)})
 	}
 	return out, err
 }

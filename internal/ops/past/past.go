@@ -223,10 +223,13 @@ func (rs *replays) forget(key replayKey) {
 func (o *Ops) replayText(ctx context.Context, key replayKey, past *service.Past, index *history.Reader) (old oldVersion, failure error) {
 	defer problem.Survive(&failure)
 	past.Stopped = ctx.Err
-	weight := index.Weight(past.After)
+	weight, textAt := index.Weight(past.After), index.TextAt
+	if key.withStructure {
+		textAt = index.TextWithConflictsAt
+	}
 	var replayed *text.Doc
 	err := o.work.RenderingOn(ctx, heavy.Replayers, min(weight, o.node.Answers().Largest()), 2*weight, func() []memory.Piece {
-		if replayed, failure = index.TextAt(past.After); failure != nil {
+		if replayed, failure = textAt(past.After); failure != nil {
 			return nil
 		}
 		old.text = docs.Text{Text: replayed.Slice(past.After, key.part.From, key.part.To), Length: replayed.Len(past.After), Version: key.version, AsOf: time.Now()}

@@ -10,4 +10,4 @@ Status: fixed. Found by an independent check.
 
 **Test.** `TestAPlainEditLeavesEachFigureUnderItsHeadingsOrIsListed`, which held for 12,000 seeds. No removal of rows was listed.
 
-**Cost.** An edit that deletes a line's end in a table, or writes several, reads the rows that it touches. An added row is listed, and not made. `last-row-1` is open.
+**Cost.** An edit that deletes a line's end in a table, or writes several, reads the rows that it touches. An added row is listed, and not made.

@@ -1,6 +1,6 @@
 # A rewrite's new words were struck out or raised
 
-Status: partly fixed. Found by an independent check.
+Status: fixed. Found by an independent check.
 
 **How it showed.** An agent replaced a struck figure and its successor by 300, which was signed struck out.
 
@@ -10,4 +10,4 @@ Status: partly fixed. Found by an independent check.
 
 **Test.** `TestARewritesNewWordsAreNotStruckOutOrRaisedByANeighbour`.
 
-**Cost.** None. Agents still cannot see these looks: `raised-1`.
+**Cost.** None. [raised-1](raised-1.md) has the rest.

@@ -8,6 +8,8 @@ Status: fixed. Found by an independent check.
 
 **Fix.** The line is listed as `misread` if a writer of flat text leaves new raised words, changes a figure that has a raised part, or works within 80 characters of struck words in that line. Keeping the 7 raised would be a guess: the agent may have meant a hundred and seven. Such a writer is an agent, or sends a guarded edit, or a patch that replaces. The editor's plain edits only type or only delete, so a person's keys list nothing. An ordinal's raised ending lists nothing when its figure changes.
 
+The tools `read`, `search` and `clause` now name such words too: see [DEAL-16](DEAL-16.md).
+
 **Test.** `TestAWriterOfFlatTextChangesNoRaisedOrStruckWordsUnlisted`, `TestAPowerThatIsRewrittenAsFlatTextIsListedInEveryMode`.
 
-**Cost.** Such an edit reads the looks within 80 characters of each patch. A look that comes only from a style is not seen.
+**Cost.** Such an edit reads the looks within 80 characters of each patch. That first added 2 to 3% to an edit's statements, so the rule for plain edits now reads a patch's own looks once, and not twice. A look that comes only from a style is not seen.

@@ -10,15 +10,29 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/text"
 )
 
-// lookOfInsert is step 1 of the rule.
-func lookOfInsert(s *sheet.Sheet, patch text.Patch) text.Look {
-	switch {
-	case patch.Insert == "":
-		return ""
-	case patch.Delete > 0:
-		return lookInPlaceOf(s.Spans(patch.At, patch.At+patch.Delete))
+// lookOfInsert is step 1 of the rule. It also counts the looks that the patch deletes, up to two. Each read searches a leaf, so it reads the looks once.
+func lookOfInsert(s *sheet.Sheet, patch text.Patch) (look text.Look, deleted int) {
+	if patch.Delete == 0 {
+		var before, behind text.Look
+		for span := range s.Spans(patch.At-1, patch.At+1) {
+			if span.From < patch.At {
+				before = span.Look
+			}
+			if span.To > patch.At {
+				behind = span.Look
+			}
+		}
+		return lookBetween(before, behind, patch.At == 0 || s.Text(patch.At-1, patch.At) == "\n"), 0
 	}
-	return lookBetween(s.LookAt(patch.At-1), s.LookAt(patch.At), patch.At == 0 || s.Text(patch.At-1, patch.At) == "\n")
+	for span := range s.Spans(patch.At, patch.At+patch.Delete) {
+		if deleted = min(deleted+1, 2); patch.Insert == "" && deleted > 1 {
+			break
+		} else if patch.Insert != "" && deleted == 1 {
+			look = span.Look
+		}
+		look = withinOnly(look, span.Look)
+	}
+	return look, deleted
 }
 
 // lookInPlaceOf is that of the first character that is replaced. New words are in a link or a field only if all that they replace was.

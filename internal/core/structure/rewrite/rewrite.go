@@ -35,8 +35,8 @@ func apply(p *sheet.Plan, patches []text.Patch, mendsRows bool) {
 	patches = joinTouching(patches)
 	looks, areSimple := make([]text.Look, len(patches)), true
 	for i, patch := range patches {
-		looks[i] = lookOfInsert(p.Sheet, patch)
-		areSimple = areSimple && isSimple(p.Sheet, patch)
+		look, deletedLooks := lookOfInsert(p.Sheet, patch)
+		looks[i], areSimple = look, areSimple && deletedLooks <= 1 && isSimple(p.Sheet, patch)
 	}
 	ranges := readRanges(p.Sheet, patches, looks)
 	if areSimple {
@@ -136,10 +136,7 @@ func isSimple(s *sheet.Sheet, patch text.Patch) bool {
 	if strings.Contains(patch.Insert, "\n") {
 		return false
 	}
-	for span := range s.Spans(from, to) {
-		return span.To == to && len(s.ObjectsOn(from, to)) == 0 && !strings.Contains(s.Text(from, to), "\n")
-	}
-	return true
+	return from == to || len(s.ObjectsOn(from, to)) == 0 && !strings.Contains(s.Text(from, to), "\n")
 }
 
 func splice(p *sheet.Plan, patches []text.Patch, looks []text.Look) {

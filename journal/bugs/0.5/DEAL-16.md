@@ -1,0 +1,13 @@
+# Plain reads gave a reference's old number
+
+Status: fixed. Found by an independent check.
+
+**How it showed.** After a renumbering, the other side read "clause 4". The tools `read` and `search`, the command's `read` and a text export gave "clause 3", with no sign of that.
+
+**Cause.** The text keeps a reference's words, and only the structure has its value.
+
+**Fix.** The client's `Unshown` reads from the structure what flat text does not say: such values, and words that are raised, lowered or struck out. The tools `read`, `search` and `clause` give that as `unshown`. The command's `read` names each stale reference on its standard error. A text export has the values. `import --replace` turns those back unless the file's editor changed them, so that the references stay live.
+
+**Test.** `TestEveryReadTellsWhatFlatTextDoesNotShow`.
+
+**Cost.** Each of those calls also reads the structure, which goes through the whole document in a slot for large reads. A search does so for each match, unless the document is plain text. The routes `GET /v1/docs/{doc}` and `/search` are as they were, and a named version keeps only its stored words.
