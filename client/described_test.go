@@ -64,8 +64,8 @@ var described = []struct {
 	{pricesPage{}, []any{rest.PriceListAnswer{}}},
 }
 
-// The description does not have a watch's events, and NewParagraph is never sent: its tags are for the MCP tool.
-var undescribed = []string{"Event", "Applied", "NewParagraph"}
+// The description does not have a watch's events, and NewParagraph and Unshown never travel: their tags are for the MCP tools.
+var undescribed = []string{"Event", "Applied", "NewParagraph", "Unshown"}
 
 func TestEveryFieldWrittenByHandIsInTheDescription(t *testing.T) {
 	c := comparison{t, map[string]bool{}}
