@@ -6,6 +6,9 @@ import { pause } from "../src/client/client";
 /** No test depends on speed: this only ends one that is stuck. */
 const patienceMs = 90_000;
 
+/** A page whose structure is slow to come first shows its words alone, with no tables or numbers. */
+const drawnText = ".sheet:not([aria-busy]) .ProseMirror p";
+
 /** Firefox would otherwise go round the proxy by which a test silences its network. */
 const proxyForLoopback = {
   "network.proxy.allow_hijacking_localhost": true,
@@ -64,13 +67,13 @@ export class Person {
 
   async open(url: string): Promise<this> {
     await this.page.goto(url);
-    await this.page.waitForSelector(".ProseMirror p");
+    await this.page.waitForSelector(drawnText);
     return this;
   }
 
   async reload(): Promise<void> {
     await this.page.reload();
-    await this.page.waitForSelector(".ProseMirror p");
+    await this.page.waitForSelector(drawnText);
   }
 
   /** The text on screen, which for a short document is all of it. */

@@ -75,6 +75,7 @@ var declared = []rule{
 	// Short tests whose clusters are under load.
 	these(shared(3, 2), `^race internal/check/(verify|verify/calls|verify/reviews|attack|bench) `),
 	these(shared(1.5, 1), `^race internal/node(/format2)? `),
+	these(shared(3, 1), `^web/browser/(failover|presses|retyping)\.`), // These judge how soon a page acts.
 	these(shared(1.25, 1), `^web/browser/`),
 
 	// These use every core that they can get.

@@ -12,3 +12,12 @@ Status: fixed.
 
 **The same run's other failure was the test's.** `shut-out.test.ts` pressed its first key once the title was shown. The title and the text are fetched side by side, so the key could come before the editor. It now waits for both. We found that by reading, and did not stage it.
 We first blamed ProseMirror's timer after a focus, which used to undo a key's move. Our version no longer does.
+
+## What starving the browser's tests showed
+
+All 58 files ran twice, six at a time on four cores.
+
+| test | cause | what changed |
+| --- | --- | --- |
+| `built-on` | After 1.5 s a page shows its words without their structure, and the test opened the table's menu then. We found that by reading. | The page says that it is busy until its structure is drawn, and every test waits for that. |
+| `failover`, `presses`, `retyping` | They judge times: 2.5 s of silence, a press within 400 ms, a watch that never breaks. | They declare more cores. No test changed. |

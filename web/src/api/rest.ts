@@ -511,6 +511,8 @@ export interface FilingAnswer {
 }
 
 export interface FilingRequest {
+  /** the document need not exist yet, so that its name is never seen outside the matter */
+  ahead?: boolean;
   matter: string;
 }
 

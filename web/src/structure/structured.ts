@@ -72,7 +72,9 @@ export class Structured implements Layout {
     });
     const refresh = () => void (document.hidden || this.feed.refresh());
     setInterval(refresh, 110);
-    await Promise.race([Promise.all([applied, this.feed.refresh()]), new Promise((resolve) => setTimeout(resolve, firstPatienceMs))]);
+    view.dom.ariaBusy = "true";
+    const drawn = Promise.all([applied, this.feed.refresh()]).finally(() => (view.dom.ariaBusy = null));
+    await Promise.race([drawn, new Promise((resolve) => setTimeout(resolve, firstPatienceMs))]);
   }
 
   /** All its paragraphs, unless the cluster does not answer. */

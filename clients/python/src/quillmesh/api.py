@@ -665,6 +665,7 @@ FilingAnswer = TypedDict("FilingAnswer", {
 })
 
 FilingRequest = TypedDict("FilingRequest", {
+    "ahead": NotRequired[bool],
     "matter": str,
 })
 
