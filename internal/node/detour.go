@@ -42,6 +42,7 @@ func (m Method[Q, A]) AllByAnyWay(ctx context.Context, n *Runtime, docs []string
 
 // Read is ByAnyWay for a question that changes nothing.
 func (m Method[Q, A]) Read(ctx context.Context, n *Runtime, doc string, question Q) (A, error) {
+	m.changesNothing = true
 	answer, _, err := m.ByAnyWay(ctx, n, doc, question)
 	return answer, err
 }

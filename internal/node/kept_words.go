@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/core/service"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/placement"
 )
@@ -40,7 +41,7 @@ func (m Method[Q, A]) Unheld() Method[Q, A] {
 
 // ToKeep puts a Keeper's question to the other sites.
 func (m Method[Q, A]) ToKeep(ctx context.Context, n *Runtime, doc string, question Q) (A, error) {
-	m.toKeep = true
+	m.toKeep, m.changesNothing = true, true
 	shard := mesh.ShardOf(doc)
 	return m.passOn(ctx, n, shard, about(shard, doc), question)
 }
@@ -123,10 +124,20 @@ func (n *Runtime) owe(s subject, came mesh.Instant) {
 	n.eachReadTime(s, func(_ mesh.Shard, _ string, m *readTime) { m.owe(came) })
 }
 
+// outdateEarlier has this node's replica give no text that lacks a client's own change.
+func (n *Runtime) outdateEarlier(ctx context.Context, a answered) {
+	for _, doc := range a.Docs {
+		if a.Changed && n.HasEarlierTexts(doc) {
+			_, _ = n.Ask(context.WithoutCancel(ctx), mesh.ShardOf(doc), &service.Superseded{Doc: doc, Changed: true}) // It is refused if there is no such text.
+		}
+	}
+}
+
 // takeReadTime is for an answer that another site has given to a neighbour, which does not wait for the words.
 func (n *Runtime) takeReadTime(ctx context.Context, a answered) (struct{}, error) {
 	came := n.clock.Now()
 	n.owe(a.subject, came)
+	n.outdateEarlier(ctx, a)
 	n.setReadTimeHere(a)
 	if kept := n.keptOf(ctx, a.Docs); kept != nil {
 		n.renewKept(kept, came)

@@ -139,6 +139,9 @@ func TestAHealedSiteFeedsWatchersAndTakesEditsBeforeItsCopy(t *testing.T) {
 			}
 		}
 		r.wantAfterCut(text)
+		if got := r.Once(r.healed, "", "GET /v1/docs/deed/search?q=days", ""); got.Status != http.StatusServiceUnavailable {
+			t.Fatalf("a search of a text that lacks the client's own edit got %v", got)
+		}
 		return true
 	})
 }

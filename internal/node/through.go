@@ -93,12 +93,13 @@ func (m Method[Q, A]) passTo(ctx context.Context, n *Runtime, c *directory.Peer,
 	case !m.toKeep:
 		n.owe(s, came)
 	}
-	n.setReadTimeAtSite(ctx, answered{s, reached})
+	n.setReadTimeAtSite(ctx, answered{s, reached, err == nil && !m.changesNothing})
 	return answer, err
 }
 
 // setReadTimeAtSite does not wait for a host that is late. One that has stalled asks for the read time as it wakes: see missed_read_times.go.
 func (n *Runtime) setReadTimeAtSite(ctx context.Context, a answered) {
+	n.outdateEarlier(ctx, a)
 	n.setReadTimeHere(a)
 	ctx, cancel := context.WithTimeout(ctx, directory.LateAfter)
 	defer cancel()
@@ -106,7 +107,7 @@ func (n *Runtime) setReadTimeAtSite(ctx context.Context, a answered) {
 		if c == nil || c.Late() || c.Ended() {
 			return struct{}{}, nil
 		}
-		return methodSetReadTime.At(ctx, n, c, answered{subject{hosted, a.Docs}, a.Reaches})
+		return methodSetReadTime.At(ctx, n, c, answered{subject{hosted, a.Docs}, a.Reaches, a.Changed})
 	})
 }
 

@@ -410,7 +410,7 @@ The rules thus hold for all the nodes of a site together, except that a host whi
 A forwarded edit, reservation or hold for a model call has a **lease**. Its host logs it only while that runs, and the node that sent it gives its client no 503 until it has ended. So it is never logged after that client's retry.
 The lease lasts for 0.7 s from the host's last ping, which the request names. A host that needs longer asks the sender, which renews it for the rest of the call.
 
-A replica that has a text from before its snapshot is passed over too, if the new text fills more than a chunk. It must serve reads if it is cut off again, so its node [keeps the newest words](passing-on.md). A watch then sets no read time. After such a cut, watches, searches and lists give the earlier text, marked stale, though a plain read has given a later one.
+A replica that has a text from before its snapshot is passed over too, if the new text fills more than a chunk. It must serve reads if it is cut off again, so its node [keeps the newest words](passing-on.md). A watch then sets no read time. After such a cut, watches, searches and lists give the earlier text, marked stale, though a plain read has given a later one. They get 503 once the site has passed on a change.
 
 ## Forgetting
 

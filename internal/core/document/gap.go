@@ -116,9 +116,10 @@ func (s *Set) GapOf(name string) (*Gap, Manifest) {
 
 // earlier is a text from before a snapshot.
 type earlier struct {
-	text    *text.Doc // if it was in memory then
-	standIn *Document // otherwise this takes turns in memory, as the holder of the stored text
-	freshAt mesh.Instant
+	text       *text.Doc // if it was in memory then
+	standIn    *Document // otherwise this takes turns in memory, as the holder of the stored text
+	freshAt    mesh.Instant
+	isOutdated bool // so it has neither: see OutdateEarlier
 }
 
 // Inherit closes the Set that was in use before a snapshot, and keeps those of its texts that this one cannot load yet.
@@ -138,7 +139,7 @@ func (s *Set) Inherit(old *Set) {
 		if was.text != nil {
 			kept = &earlier{text: was.text, freshAt: was.FreshAt(old.now.FreshAt)}
 		}
-		if kept == nil || kept.text == nil || !s.gaps.text[was.name] {
+		if kept == nil || kept.text == nil && !kept.isOutdated || !s.gaps.text[was.name] {
 			continue
 		}
 		if d := s.Get(was.name); d.version != (mesh.Vector{}) { // An empty text is made at once, and must not stand beside an earlier one.

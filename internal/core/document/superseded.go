@@ -14,6 +14,14 @@ func (s *Set) IsSuperseded(d *Document) bool {
 
 func (s *Set) hasEarlier(d *Document) bool { return d.earlier != nil || s.stored[d.name] != nil }
 
+// OutdateEarlier lets go of a superseded text, because a client of this site has had a change acknowledged that the text lacks. The document stays superseded.
+func (s *Set) OutdateEarlier(d *Document) {
+	s.dropEarlier(d)
+	s.forgetStored(d.name)
+	d.earlier = &earlier{isOutdated: true}
+	s.activate(d)
+}
+
 // HasEarlierTexts reports whether any document may be superseded.
 func (s *Set) HasEarlierTexts() bool {
 	return !s.HasAllTexts() && (len(s.stored) > 0 || slices.ContainsFunc(s.active, s.hasEarlier))

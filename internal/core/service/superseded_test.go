@@ -79,6 +79,26 @@ func TestKeptWordsAreNeverAStepBack(t *testing.T) {
 	want(true, Superseded{Kept: newest, Barred: true})
 }
 
+func TestNoReadIsGivenAnEarlierTextThatLacksAClientsOwnChange(t *testing.T) {
+	r, _ := newSuperseded(t, 2)
+	r.cutOff = true
+	if a := r.ask(&Read{Doc: "lease"}); a.Err != nil {
+		t.Fatal(a.Err)
+	}
+	r.ask(&Superseded{Doc: "lease", Changed: true})
+	for range 2 {
+		if a := r.ask(&Read{Doc: "lease"}); a.Err == nil {
+			t.Errorf("a read got %q", textOf(a))
+		}
+		if a := r.ask(&Superseded{Doc: "lease"}); a.Err != nil {
+			t.Errorf("its words would no longer be kept: %v", a.Err)
+		}
+		old := r.state.Docs // Another snapshot changes nothing of that.
+		r.open(old.Tables().Disk, r.config.Resources)
+		r.state.Docs.Inherit(old)
+	}
+}
+
 // A site that is cut off need only have applied what another answered in its place. Its text from before a snapshot lacks that.
 func TestACutOffSiteGivesNoEarlierTextThanAnotherHasInItsPlace(t *testing.T) {
 	for _, isPassedOn := range []bool{false, true} {

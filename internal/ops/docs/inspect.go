@@ -37,7 +37,7 @@ func (o *Ops) Inspect(ctx context.Context, q Inspection) (Inspected, error) {
 		ctx, cancel := context.WithTimeout(ctx, min(node.StaleAfter, node.ReadWithin-took))
 		defer cancel()
 		q.After, q.Fresh = result.Of.Version, false
-		again, err := methodInspect.Versioned().On(ctx, o.node, q.Doc, q)
+		again, err := methodInspect.Versioned().Read(ctx, o.node, q.Doc, q)
 		if err == nil && again.Of.AsOf.After(result.Of.AsOf) {
 			result = again
 		}

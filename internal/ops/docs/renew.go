@@ -53,9 +53,9 @@ func (o *Ops) renew(ctx context.Context, old Text, read Read, within time.Durati
 	ctx, cancel := context.WithTimeout(ctx, within)
 	defer cancel()
 	return renewed(old, read,
-		func(q Read) (Text, error) { return methodRead.Versioned().Unheld().On(ctx, o.node, read.Doc, q) },
+		func(q Read) (Text, error) { return methodRead.Versioned().Unheld().Read(ctx, o.node, read.Doc, q) },
 		func(q changesAfter) (changes, error) {
-			return methodChanges.Versioned().Unheld().On(ctx, o.node, read.Doc, q)
+			return methodChanges.Versioned().Unheld().Read(ctx, o.node, read.Doc, q)
 		})
 }
 
