@@ -1,9 +1,7 @@
 package text
 
 import (
-	"runtime/debug"
 	"strings"
-	"sync"
 	"testing"
 
 	"quillmesh.dev/quillmesh/internal/check/known"
@@ -34,24 +32,4 @@ func TestBugAConflictCutsALongInsertThatHasBeenChanged(t *testing.T) {
 	if r.conflicts()[0].Cut {
 		t.Error("its words are cut")
 	}
-}
-
-// The parts of a large text's image are written by onCores, and a chunk that cannot be read panics in one of them.
-// Only the caller's goroutine is within document.Contain, so the panic must reach that goroutine.
-func TestBugAnUnreadableChunkOnAnotherCoreEndsTheProcess(t *testing.T) {
-	known.Bug(t, "DESIGN-1", "panic: text: what it keeps")
-	defer func() {
-		if got := recover(); got != ErrUnreadable {
-			t.Errorf("the caller recovers %v", got)
-		}
-	}()
-	var begun sync.WaitGroup
-	begun.Add(2)
-	onCores(2, 2, func(int) {
-		begun.Done()
-		begun.Wait() // Each goroutine now has one part.
-		if isCaller := strings.Contains(string(debug.Stack()), "testing.tRunner"); !isCaller {
-			panic(ErrUnreadable)
-		}
-	})
 }

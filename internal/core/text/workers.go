@@ -6,6 +6,7 @@ import (
 )
 
 // workers run a round of short jobs on a few cores, and perhaps a second, with one step between them.
+// They are the only goroutines that a text starts, so its panics always reach the caller, who can contain them.
 //
 // A round lasts only a few times as long as it takes to wake a thread. So the same goroutines stay for
 // both, they spin a little before they sleep, and nobody waits for one that has not yet taken a job.
@@ -30,6 +31,28 @@ type round struct {
 func coresFor(edits int) int {
 	const most, editsPerCore = 8, 8
 	return max(1, min((runtime.GOMAXPROCS(0)+1)/2, most, edits/editsPerCore))
+}
+
+// inParallel runs jobs 0 to n-1 on a few goroutines, and waits for them.
+// It leaves half the cores alone: edits would queue behind a job for its whole time slice.
+func inParallel(n int, job func(int)) { onCores(min((runtime.GOMAXPROCS(0)+1)/2, 4), n, job) }
+
+// inParallelUrgently is inParallel for work that a whole shard waits for.
+func inParallelUrgently(n int, job func(int)) {
+	onCores(min(runtime.GOMAXPROCS(0), urgentCores), n, job)
+}
+
+const urgentCores = 8
+
+// onCores panics if a job does, on whichever goroutine.
+func onCores(cores, n int, job func(int)) {
+	if cores = min(cores, n); cores > 1 {
+		(&workers{cores: cores, firsts: n, first: job}).run()
+		return
+	}
+	for i := range n {
+		job(i)
+	}
 }
 
 // run needs at least one job in the first round. If a job panics, so does run, once the others have ended.
