@@ -71,6 +71,27 @@ func TestAnIndexThatIsFarBehindWaitsForAQuietNodeOrForOneQuery(t *testing.T) {
 	}
 }
 
+func TestALongReplayEndsSoonAfterItsLastQuery(t *testing.T) {
+	r := newRig(t, 0)
+	r.setLoad(document.Busy)
+	r.editSteadily(300)
+	r.refill()
+	r.pass(r.keeper.config.Tuning.IdleAfter)
+	r.keeper.Has(r.doc, r.doc.Version())
+	r.pass(0) // A busy node runs only the job that the query waits for.
+	d := r.keeper.get(r.doc.Name())
+	if d.replay.text == nil || d.weight == 0 {
+		t.Fatal("the query began no replay")
+	}
+	lacking := d.lacking()
+	r.setLoad(document.Working)
+	r.pass(r.keeper.config.Tuning.IdleAfter)
+	if d.replay.text != nil || d.weight != 0 || d.lacking() != lacking {
+		t.Errorf("with nobody asking, %d more edits were replayed, and %d bytes are held", lacking-d.lacking(), d.weight)
+	}
+	r.wantEntries(r.list(r.reader(), Query{}), r.made)
+}
+
 // jobsToAnswer counts those that a query waits for.
 func (r *rig) jobsToAnswer() (jobs int) {
 	r.load(r.doc.Version())
