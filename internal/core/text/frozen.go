@@ -38,7 +38,6 @@ type Frozen struct {
 type frozenBlock struct {
 	leaves []*leaf
 	length int
-	sieve  *atomic.Pointer[sieve]
 }
 
 // Freeze shares the document's leaves, which d will copy before it changes them.
@@ -67,7 +66,7 @@ func (d *Doc) FreezeFor(at mesh.Vector) *Frozen {
 		f.leafEnds = make([]atomic.Pointer[[]int32], len(d.blocks))
 	}
 	for i, b := range d.blocks {
-		f.blocks[i] = frozenBlock{b.leaves, lengths.lengthOf(i), b.sieve}
+		f.blocks[i] = frozenBlock{b.leaves, lengths.lengthOf(i)}
 	}
 	return f
 }

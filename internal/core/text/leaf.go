@@ -80,7 +80,6 @@ func (l *leaf) clone(owner generation) *leaf {
 	c := leaf{content: l.content}
 	c.segments, c.data, c.dots, c.owner = cloneWithRoom(l.segments, 2), cloneWithRoom(l.data, 32), cloneWithRoom(l.dots, 1), owner
 	c.anchors = l.anchors.clone()
-	c.summaries.place.Store(l.summaries.place.Load() | formerPlace)
 	return &c
 }
 

@@ -1,9 +1,6 @@
 package text
 
-import (
-	"slices"
-	"sync/atomic"
-)
+import "slices"
 
 // limits bounds the parts of a document, and with them the work of any one step.
 // Tests shrink it, so that short texts split and merge at every level.
@@ -58,11 +55,10 @@ type block struct {
 	minDots    minDots
 	footprints footprintList // of the leaves
 	openings   openings
-	sieve      *atomic.Pointer[sieve] // for its readers, who must not keep the rest of it alive
 }
 
 func (d *Doc) newBlock(leaves []*leaf, t *changeSet) *block {
-	b := &block{leaves: slices.Clone(leaves), owner: d.generations.now, history: t.history(), sieve: new(atomic.Pointer[sieve])}
+	b := &block{leaves: slices.Clone(leaves), owner: d.generations.now, history: t.history()}
 	b.summarize()
 	return b
 }

@@ -105,7 +105,6 @@ func (d *Doc) weigh() {
 	d.weight.summarized.Store(0)
 	for _, b := range d.blocks {
 		n += int(unsafe.Sizeof(*b)) + capacity(b.leaves) + b.history.weight() + b.footprints.weight()
-		d.weight.summaries += sieveWeight * bit(b.sieve.Load() != nil)
 		for _, l := range b.leaves {
 			n += int(unsafe.Sizeof(*l)) + l.anchors.weight()
 			d.pinKinds |= l.pins.kinds

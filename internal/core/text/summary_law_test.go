@@ -2,7 +2,6 @@ package text
 
 import (
 	"bytes"
-	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -13,8 +12,11 @@ import (
 	"quillmesh.dev/quillmesh/internal/prose"
 )
 
-// The law: while a text changes, and readers of several of its moments share its sieves, a search is given every occurrence of its words.
-func TestASieveHidesNoOccurrence(t *testing.T) {
+// leastSought bytes span the ends of several short leaves.
+const leastSought = 11
+
+// The law: while a text changes, and readers of several of its moments share its summaries, a search is given every occurrence of its words.
+func TestSummariesHideNoOccurrence(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(8) {
 		words, small := prose.New(seed), defaultLimits
@@ -37,7 +39,7 @@ func TestASieveHidesNoOccurrence(t *testing.T) {
 			}
 			d.Tidy()
 			f, at := d.Freeze(), words.IntN(d.Len(d.Version())-60)
-			sought := d.Slice(d.Version(), at, at+leastSifted+words.IntN(40))
+			sought := d.Slice(d.Version(), at, at+leastSought+words.IntN(40))
 			readers.Go(func() {
 				defer f.Release()
 				if got, want := occurrencesInPieces(f, sought), strings.Count(f.Text(f.Version(), 0, math.MaxInt), sought); got != want {
@@ -48,15 +50,13 @@ func TestASieveHidesNoOccurrence(t *testing.T) {
 				readers.Wait()
 			}
 		}
-		if readers.Wait(); d.blocks[0].sieve.Load() == nil {
-			t.Errorf("seed %d: no search used a sieve", seed)
-		}
+		readers.Wait()
 	}
 }
 
-// The law: a sieve changes nothing that a search finds, or where. Texts of few letters have many near misses across the ends of leaves,
+// The law: summaries change nothing that a search finds, or where. Texts of few letters have many near misses across the ends of leaves,
 // and words that overlap themselves.
-func TestASieveHidesNoOccurrenceInATextThatRepeatsItself(t *testing.T) {
+func TestSummariesHideNoOccurrenceInATextThatRepeatsItself(t *testing.T) {
 	t.Parallel()
 	for seed := range *seeds / 10 {
 		r, small := rand.New(rand.NewPCG(*firstSeed+seed, 0)), defaultLimits
@@ -82,7 +82,7 @@ func TestASieveHidesNoOccurrenceInATextThatRepeatsItself(t *testing.T) {
 			d.Tidy()
 			f, length := d.Freeze(), d.Len(d.Version())
 			from, to := r.IntN(2)*r.IntN(length/2), length-r.IntN(2)*r.IntN(length/2)
-			for _, sought := range []string{string([]rune(refrain)[:leastSifted+r.IntN(25)]), d.Slice(d.Version(), at, at+leastSifted+r.IntN(25))} {
+			for _, sought := range []string{string([]rune(refrain)[:leastSought+r.IntN(25)]), d.Slice(d.Version(), at, at+leastSought+r.IntN(25))} {
 				var got []int
 				var stretch []byte
 				start := 0
@@ -122,35 +122,4 @@ func occurrencesInPieces(f *Frozen, words string) int {
 		all = append(all, p.Text...)
 	}
 	return bytes.Count(all, []byte(words))
-}
-
-func TestALeafThatChangesALittleKeepsItsColumn(t *testing.T) {
-	t.Parallel()
-	words, d := prose.New(1), New()
-	d.Apply(&Edit{Patches: []Patch{{Insert: words.Contract(600_000)}}})
-	columns := func(sought string) (used int) {
-		f := d.Freeze()
-		defer f.Release()
-		if occurrencesInPieces(f, sought) != 1 {
-			t.Fatalf("%q was not found", sought)
-		}
-		for _, b := range d.blocks {
-			if s := b.sieve.Load(); s != nil {
-				used += s.used
-			}
-		}
-		return used
-	}
-	typed := func(i int) string {
-		insert := fmt.Sprint("quite new words ", i, "!")
-		d.Apply(&Edit{Base: d.Version(), Seen: d.Version(), Patches: []Patch{{At: 300_000, Delete: len(insert), Insert: insert}}})
-		return insert
-	}
-	before, after := columns(typed(0)), 0
-	for i := range 20 {
-		after = columns(typed(1 + i))
-	}
-	if before == 0 || after > before+4 {
-		t.Errorf("20 edits took %d columns, after the first %d", after-before, before)
-	}
 }
