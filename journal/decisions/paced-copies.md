@@ -1,6 +1,6 @@
 # Copies take only what the line has to spare
 
-Status: stands.
+Status: stands, but the window now [follows the rate](copies-follow-the-rate.md).
 
 ## The problem
 

@@ -249,9 +249,9 @@ var mutants = []mutant{
 	one("copy-in-any-order", "node/peer/chunk.go", "case a.Need != b.Need:", "case false:"),
 	one("copy-is-queued-twice", "node/peer/bulk.go", " || about.Answers != 0 && m.isAnswering(k)", ""),
 	one("copy-is-relayed-at-once", "node/peer/bulk.go", "k.isCopy() && now-l.policy.DirectAt() < l.patience()", "false"),
-	one("copy-fills-the-queue", "node/congestion/congestion.go", "\t\tw.cut(roundTrip, now)\n", ""),
-	one("copy-yields-to-jitter", "node/congestion/congestion.go", "min(noiseSpread*w.jitter, w.mostNoise())", "0"),
-	one("copy-yields-to-a-level-delay", "node/congestion/congestion.go", "case w.isTooLittleForAFirstQueue(roundTrip - w.base):", "case false:"),
+	one("copy-fills-the-queue", "node/congestion/congestion.go", "w.size = min(w.size, w.goal)", ""),
+	one("copy-yields-to-jitter", "node/congestion/congestion.go", "w.wander.add(roundTrip, now)", ""),
+	one("copy-yields-to-a-level-delay", "node/congestion/congestion.go", "w.base, w.late, w.halvedAt = w.late.quickest, run{}, 0", "w.late, w.halvedAt = run{}, 0"),
 	one("copy-from-both-donors", "core/replication/fetcher.go", "f.donor&supply.withTail != 0 && f.mayBeAnswering(s)", "false"),
 
 	// Records that are listed after a partial snapshot.

@@ -44,7 +44,7 @@ func (s *sender) step(l *line, now time.Duration) (sent int) {
 	}
 	for ; now >= s.from && s.HasRoom(s.inFlight) && now >= s.SendAt(); sent += piece {
 		l.freeAt = max(l.freeAt, now)
-		if s.Sending(piece, now) {
+		if s.Sending(piece, s.inFlight, now) {
 			s.answers = append(s.answers, answer{now, l.freeAt + s.roundTrip + l.extra(now), true})
 		}
 		l.freeAt += time.Duration(piece / l.rate(now) * float64(time.Second))

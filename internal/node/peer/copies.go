@@ -85,7 +85,7 @@ func (l *link) carryCopy(now time.Duration) bool {
 		return false
 	}
 	k := l.queue.pop()
-	if p.since = now; p.window.Sending(len(k.data), now) {
+	if p.since = now; p.window.Sending(len(k.data), l.inFlight(), now) {
 		prober.sendProbe(kindProbe, now)
 	}
 	c.carry(k, now)
