@@ -28,9 +28,6 @@ type indexer struct {
 	afresh bool
 	// wordless keeps only the headings of entries, which are enough to tell an edit's copies.
 	wordless bool
-	// wantsLanes is for an index that is losing ground: see lanes.go.
-	wantsLanes bool
-	lanes      []*indexer
 
 	rows      rows
 	batch     kv.Batch
@@ -143,24 +140,15 @@ func (x *indexer) addSome() error {
 	began, order := x.stopwatch(), x.past.InOrder(x.reached(), x.past.Version)
 	x.source.hasReplayedEnough = func(edits int) bool { return edits >= x.tuning.JobEdits || x.stopwatch()-began >= x.tuning.JobTime/2 }
 	limit := x.tuning.JobTime
-	most := x.tuning.JobEdits
-	for edits := 0; x.reached() != x.past.Version; {
-		added, err := 1, error(nil)
-		if x.lanes != nil {
-			added, err = x.addInLanes(order)
-		} else {
-			err = x.addNext(order, x.past.Version)
-		}
-		if err != nil {
+	for edits := 1; x.reached() != x.past.Version; edits++ {
+		if err := x.addNext(order, x.past.Version); err != nil {
 			return err
 		}
 		took := x.stopwatch() - began
-		if edits += added; edits == 1 && x.source.thawed != nil {
+		if edits == 1 && x.source.thawed != nil {
 			limit = max(limit, thawShare*took)
-			x.openLanes()
-			most *= max(1, len(x.lanes))
 		}
-		if edits >= most || x.bytes >= jobBytes*max(1, len(x.lanes)) || took >= limit {
+		if edits >= x.tuning.JobEdits || x.bytes >= jobBytes || took >= limit {
 			break
 		}
 	}
@@ -169,14 +157,7 @@ func (x *indexer) addSome() error {
 
 func (x *indexer) addNext(order *document.Order, target mesh.Vector) error {
 	e, err := order.Next()
-	if err != nil {
-		return err
-	}
-	return x.addOne(e, target)
-}
-
-func (x *indexer) addOne(e *document.Edit, target mesh.Vector) (err error) {
-	if x.past.Stopped != nil {
+	if err == nil && x.past.Stopped != nil {
 		err = x.past.Stopped()
 	}
 	if err == nil && (x.hindsight == nil || !x.hindsight.Reaches(&e.Edit)) {
@@ -190,23 +171,13 @@ func (x *indexer) addOne(e *document.Edit, target mesh.Vector) (err error) {
 }
 
 // add notes what one edit did.
-func (x *indexer) add(e *document.Edit) error {
+func (x *indexer) add(e *document.Edit) (err error) {
 	before := x.reached()
-	x.turnBlockIfFull()
-	forRevert := forRevertOf(e, x.hindsight)
-	d, err := x.describe(e, before, forRevert, x.hindsight.Pass(&e.Edit))
-	x.note(e, &d)
-	return err
-}
-
-func (x *indexer) turnBlockIfFull() {
 	if x.lastBlock().isFull(x.tuning.BlockEdits) {
-		x.startBlock(x.reached())
+		x.startBlock(before)
 	}
-}
-
-// describe is for an edit that has just been passed.
-func (x *indexer) describe(e *document.Edit, before mesh.Vector, forRevert forRevert, outcome *text.Outcome) (_ description, err error) {
+	forRevert := forRevertOf(e, x.hindsight)
+	outcome := x.hindsight.Pass(&e.Edit)
 	x.effects = appendEffects(x.effects[:0], outcome.Splices)
 	var replacements *parted
 	if len(x.effects) > 0 && e.OldestBase() != before {
@@ -224,15 +195,12 @@ func (x *indexer) describe(e *document.Edit, before mesh.Vector, forRevert forRe
 			forRevert.base = new(e.Base)
 		}
 	}
-	return description{x.effects, replacements, entry}, err
-}
-
-func (x *indexer) note(e *document.Edit, d *description) {
 	b := x.lastBlock()
 	x.bytes -= b.size()
-	b.add(e, d.effects, d.replacements, d.entry)
+	b.add(e, x.effects, replacements, entry)
 	x.bytes += b.size()
 	x.head.replay += document.SizeOf(&e.Edit).Time()
+	return err
 }
 
 func mayJoinPatches(e *document.Edit, outcome *text.Outcome) bool {
