@@ -71,7 +71,7 @@ Those pages miss the target of 200 ms, with a flood's versions to thaw. We did n
 
 Each edit records what it deleted, unless that is over 4,096 characters, or the edit has over 256 patches or 256 KB. So the whole list, or an author's, is read from the segments alone while the index is over 65,536 edits behind. Ranges, runs and reverts need the index.
 
-A document is indexed when somebody asks, and otherwise after 8,192 edits, and then whenever an eighth of its versions in memory are new. That takes half a core until 65,536 edits wait. A node of eight cores then gives it one, and up to five at twice that backlog, since versions that expire first must be replayed, at about half a minute for each million.
+A document is indexed when somebody asks, and otherwise after 8,192 edits, and then whenever an eighth of its versions in memory are new. That takes half a core until 65,536 edits wait. A node of eight cores then gives it one, since versions that expire first must be replayed, at about half a minute for each million.
 A busy node waits for the 65,536. Indexing never takes over a quarter of the memory share `documents`.
 
 The history of a range is not exact beside rivals. A replacement of words that a rival deleted too may count only where its new words are. A deletion that others' words split into over 4,096 pieces counts for all that lies among the later pieces.

@@ -1,6 +1,6 @@
 # Sieves: a block's filters side by side
 
-Status: in the product. It adds to [searching in place](search-in-place.md).
+Status: [removed](what-did-not-pay.md). It added to [searching in place](search-in-place.md).
 
 ## The problem
 

@@ -41,7 +41,10 @@ func TestABusyNodeIndexesLessThanAJobOnlyForAQueryAndCatchesUpLater(t *testing.T
 	r.wantEntries(r.list(r.reader(), Query{}), r.made)
 
 	r.editSteadily(60)
-	r.pass(time.Hour)
+	r.pass(keep / 2) // Any longer, and the index would expire with the history.
+	if r.head().version.Vector == r.doc.Version() {
+		t.Fatal("a busy node indexed less than a job unasked")
+	}
 	r.setLoad(document.Working)
 	r.pass(time.Second)
 	if indexed := r.head().version.Vector; indexed != r.doc.Version() {
