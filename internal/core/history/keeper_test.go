@@ -75,22 +75,6 @@ func TestAnIndexThatIsFarBehindWaitsForAQuietNodeOrForOneQuery(t *testing.T) {
 	}
 }
 
-func TestAnIndexThatNobodyWaitsForIsMadeWithinTheBudget(t *testing.T) {
-	r := newRig(t, 0)
-	r.node.Budget.Steer(spare.Reading{HasEdits: true})
-	r.editSteadily(120)
-	if r.pass(time.Second); r.head().version.Sum() != 0 {
-		t.Fatalf("%d edits were indexed with no budget", r.head().version.Sum())
-	}
-	r.wantEntries(r.list(r.reader(), Query{}), r.made)
-
-	r.editSteadily(60)
-	r.node.Budget.Steer(spare.Reading{Elapsed: time.Second, Delay: time.Second, HasEdits: true})
-	if r.pass(time.Second); r.head().version.Vector != r.doc.Version() {
-		t.Errorf("a starved node's index has %v of %v", r.head().version.Vector, r.doc.Version())
-	}
-}
-
 func TestALongReplayEndsSoonAfterItsLastQuery(t *testing.T) {
 	r := newRig(t, 0)
 	r.setLoad(document.Busy)
@@ -110,6 +94,22 @@ func TestALongReplayEndsSoonAfterItsLastQuery(t *testing.T) {
 		t.Errorf("with nobody asking, %d more edits were replayed, and %d bytes are held", lacking-d.lacking(), d.weight)
 	}
 	r.wantEntries(r.list(r.reader(), Query{}), r.made)
+}
+
+func TestAnIndexThatNobodyWaitsForIsMadeWithinTheBudget(t *testing.T) {
+	r := newRig(t, 0)
+	r.node.Budget.Steer(spare.Reading{HasEdits: true})
+	r.editSteadily(120)
+	if r.pass(time.Second); r.head().version.Sum() != 0 {
+		t.Fatalf("%d edits were indexed with no budget", r.head().version.Sum())
+	}
+	r.wantEntries(r.list(r.reader(), Query{}), r.made)
+
+	r.editSteadily(60)
+	r.node.Budget.Steer(spare.Reading{Elapsed: time.Second, Delay: time.Second, HasEdits: true})
+	if r.pass(time.Second); r.head().version.Vector != r.doc.Version() {
+		t.Errorf("a starved node's index has %v of %v", r.head().version.Vector, r.doc.Version())
+	}
 }
 
 // jobsToAnswer counts those that a query waits for.
