@@ -1,6 +1,6 @@
 # As few threads as the load needs
 
-Status: stands.
+Status: stands. A busy loop now [works in rounds](loop-rounds.md), and [no cycle pauses the others](../bugs/0.5/paused-shards.md).
 
 **The problem.** Two limits pull in opposite ways. A busy node was one goroutine: under Firm it was full at little over half of a small machine's cores, and every shard waited for every other's steps.
 A quiet node pays mostly for waking threads, so [several fixed loops](several-loops.md) cost Day 0.6 cores, and on a machine with no core to spare they doubled the p99.
