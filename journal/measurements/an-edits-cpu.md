@@ -24,7 +24,7 @@ The limit [was reasoned](where-the-time-goes.md#the-limit) to be 50 µs.
 
 ## What the profiles say
 
-- **Much of the cost is for each event, and not for each edit.** Without rounds a node took 0.83 cores at 2,000 edits/s, and 0.95 at 4,000. It takes as much as it can get.
+- **Much of the cost is for each event, and not for each edit.** Without rounds a node took 0.83 cores at 2,000 edits/s in 30 documents, and 0.95 at 4,000 in 400. It takes as much as it can get.
 - By the protocol, an edit takes about five steps at each site. We estimate a step's fixed work at 17 µs here, from the loop's 0.3 cores at both 3,000 and 7,000 edits/s. It is spread over some thirty parts.
 - **What remains is flat.** In the loop and the merge, no function has over 1.6% of a node. The largest are compressing short pages of excerpts (2.3% with its callees), the pool's steering (1.9%) and the memtable's inserts (2.5%).
 - At 3,000 edits/s a node allocates 18 KB an edit. No caller has over 4.3% of that, and probes and the pool's reports, which do not grow with the rate, have about a fifth.
