@@ -1,6 +1,6 @@
 # A starved node starved itself further
 
-Status: stands.
+Status: partly replaced. [The run queue's delay](one-budget.md) now tells that a node is starved, and its heap's room is bounded.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # A shard that has moved settles in without holding up its node
 
-Status: stands.
+Status: partly replaced. [One budget](one-budget.md) now paces the warming and the copying.
 
 ## The problem
 

@@ -8,7 +8,6 @@ package heap
 import (
 	"context"
 	"os"
-	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"sync/atomic"
@@ -32,8 +31,8 @@ const (
 	// A starved node allocates slowly while waiting requests swell its heap. Pacing by that rate would take ever more of its CPU.
 	// A busy node has the same room beforehand, since fresh pages are dear just when it is starved.
 	// That room is at most one part in pressedShare of the limit, so that a large heap grows only by what is live.
-	pressedPercent = 400
-	pressedShare   = 4
+	pressedPercent = 300
+	pressedShare   = 5
 	// A start replays and loads at full speed, which looks both busy and starved. So at first
 	// neither lets the heap grow past startHeap, unless the node is busy with its clients' edits.
 	startTime = 15 * time.Second
@@ -72,8 +71,7 @@ func Pace(ctx context.Context) {
 		return
 	}
 	limit.Store(debug.SetMemoryLimit(-1))
-	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/heap/goal:bytes"}, {Name: "/gc/cycles/total:gc-cycles"}}
-	var head headStart
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
 	var allocated, lately, sustained uint64
 	set, began := 100, time.Now()
 	for ticks := time.Tick(adjustEvery); ; {
@@ -95,23 +93,7 @@ func Pace(ctx context.Context) {
 			set = want
 			debug.SetGCPercent(set)
 		}
-		if goal := samples[3].Value.Uint64(); head.isDue(samples[4].Value.Uint64(), total, goal-min(live, goal)) && busy.Load() {
-			runtime.GC()
-		}
 	}
-}
-
-// headStart has a busy node begin each collection with a quarter of its room left. The runtime would begin at the last moment,
-// and then make the goroutines that allocate do up to half of the marking, which stalls the edits that they carry.
-type headStart struct{ cycles, allocatedThen uint64 }
-
-// isDue is given the collections and the bytes allocated since the process began, and the room for garbage.
-// A small room is left to the runtime, since it fills between two calls.
-func (h *headStart) isDue(cycles, allocated, room uint64) bool {
-	if cycles != h.cycles {
-		h.cycles, h.allocatedThen = cycles, allocated
-	}
-	return room >= busyRoom && allocated-h.allocatedThen >= room/4*3
 }
 
 func percent(live, stacks, perSecond uint64, age time.Duration) int {

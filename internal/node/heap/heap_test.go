@@ -26,7 +26,7 @@ func TestAStartGetsExtraRoomOnlyIfItsHeapIsSmall(t *testing.T) {
 	if got := percent(280<<20, 0, 15<<20, 2*time.Second); got != leastPercent {
 		t.Errorf("a starting node lets a large heap grow by %d%%", got)
 	}
-	if got := percent(60<<20, 0, 15<<20, 2*time.Second); got != 300 {
+	if got := percent(60<<20, 0, 15<<20, 2*time.Second); got != pressedPercent {
 		t.Errorf("a starting node lets a small heap grow by %d%%", got)
 	}
 }
@@ -88,20 +88,5 @@ func TestATakeoverGrowsABusyNodesHeapOnlyByWhatIsLive(t *testing.T) {
 	Starved(true)
 	if starved := room(after); steady < 2<<30 || starved > steady+steady/20 {
 		t.Errorf("the room for garbage goes from %d MB to %d", steady>>20, starved>>20)
-	}
-}
-
-func TestACollectionBeginsWithAQuarterOfALargeRoomLeft(t *testing.T) {
-	var head headStart
-	for _, step := range []struct {
-		cycles, allocatedMB, roomMB uint64
-		isDue                       bool
-	}{
-		{1, 5000, 2000, false}, {1, 6400, 2000, false}, {1, 6500, 2000, true},
-		{2, 6700, 2000, false}, {2, 8100, 2000, false}, {2, 8100, 100, false}, {2, 8200, 2000, true},
-	} {
-		if head.isDue(step.cycles, step.allocatedMB<<20, step.roomMB<<20) != step.isDue {
-			t.Errorf("wrong at %+v", step)
-		}
 	}
 }
