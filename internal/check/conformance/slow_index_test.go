@@ -12,7 +12,7 @@ import (
 )
 
 func TestAWaitForTheIndexMakesAHistoryStaleOnlyIfItLacksAnEdit(t *testing.T) {
-	const contain = "\t\terr := document.Contain(x.run)\n"
+	const contain = "err = document.Contain(x.run) })\n"
 	build := labtest.Plant(t, "core/history/keeper.go", contain, contain+"\t\ttime.Sleep(1200 * time.Millisecond)\n")
 	_, n, _ := start(t, lab.Config{Binary: build(t), Delays: &lab.Delays{}})
 	d := plainDoc(t, n, "pay 30 days")
