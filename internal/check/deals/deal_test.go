@@ -151,6 +151,9 @@ func (d *deal) ourEdit(s step) {
 		if s.way == byPasting && s.mode == "merge" {
 			defer d.paste(s, d.must(s.site, fmt.Sprintf("GET /slice?at=%s&from=%d&to=%d", seen.Version, p.from, p.to), nil))
 			break
+		} else if s.way > ways && len(d.meant.comments) == 0 {
+			patches = d.retypedMove(s, seen.Text, p, below.from)
+			break
 		} else if s.way == byRetyping && !slices.Contains(slices.Collect(maps.Values(d.meant.comments)), s.clause) { // Plain words are in no comment.
 			moved, d.isRetyped[s.clause] = object{"at": below.from, "insert": seen.Text[p.from:p.to]}, true
 		}
@@ -165,6 +168,25 @@ func (d *deal) ourEdit(s step) {
 	}
 	answer := d.must(s.site, "POST /edits", object{"id": s.by + "/" + newName() + ":1", "author": s.by, "base": seen.Version, "patches": patches, "mode": s.mode})
 	written.isApplied = answer.Status == http.StatusOK
+}
+
+// retypedMove gives the patches that put a clause before an offset. No clause gets a comment from then on, since plain words are in none.
+func (d *deal) retypedMove(s step, text string, p place, at int) []object {
+	for clause := range forms {
+		d.isRetyped[clause] = true
+	}
+	words := text[p.from:p.to]
+	switch {
+	case s.way == withEndBefore && min(at, p.from) > 0:
+		patches := []object{{"at": p.from - 1, "delete": len(words)}, {"at": at - 1, "insert": text[p.from-1 : p.to-1]}}
+		if at < p.from {
+			slices.Reverse(patches)
+		}
+		return patches
+	case at < p.from:
+		return []object{{"at": at, "delete": p.to - at, "insert": words + text[at:p.from]}}
+	}
+	return []object{{"at": p.from, "delete": at - p.from, "insert": text[p.to:at] + words}}
 }
 
 // paste puts a slice at the text's start if its place has gone.

@@ -25,11 +25,15 @@ func start(t *testing.T) labtest.Client {
 	return labtest.Client{T: t, Cluster: labtest.Start(t, lab.Config{Delays: &lab.Delays{}}), HTTP: pool}
 }
 
-func TestWhatIsSignedIsWhatSomebodyMeant(t *testing.T) {
+func TestWhatIsSignedIsWhatSomebodyMeant(t *testing.T) { playDeals(t, draw, *seeds) }
+
+func TestItIsSoIfClausesAreMovedAsPlainWords(t *testing.T) { playDeals(t, drawRetyped, *seeds/2) }
+
+func playDeals(t *testing.T, draw func(uint64) script, seeds uint64) {
 	cluster := start(t)
 	var refused atomic.Uint64
 	t.Run("seed", func(t *testing.T) {
-		for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		for seed := *firstSeed; seed < *firstSeed+seeds; seed++ {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
 				d := begin(t, cluster, draw(seed))
@@ -39,8 +43,8 @@ func TestWhatIsSignedIsWhatSomebodyMeant(t *testing.T) {
 			})
 		}
 	})
-	t.Logf("%d of %d deals end with something to check", refused.Load(), *seeds)
-	if *seeds >= 100 && refused.Load() > *seeds/4 {
+	t.Logf("%d of %d deals end with something to check", refused.Load(), seeds)
+	if seeds >= 100 && refused.Load() > seeds/4 {
 		t.Error("the laws are kept by refusing ordinary work")
 	}
 }
@@ -234,5 +238,71 @@ func TestAPowerThatIsRewrittenAsFlatTextIsListedInEveryMode(t *testing.T) {
 		if signed, items := d.finish(), d.toCheck(); signed != "" || len(items) != 1 || items[0].Reason != "misread" {
 			t.Errorf("%s: signed %q, and listed %+v", mode, signed, items)
 		}
+	}
+}
+
+// A move is made in each way, up or down. Somebody else works on that clause before it, after it or at the same time, and either may be reverted.
+func TestEveryWayOfMovingKeepsTheLaws(t *testing.T) {
+	const a, b = "editor-1", "editor-2"
+	cluster := start(t)
+	for _, way := range []way{byRetyping, withEndBefore, inOnePatch} {
+		for _, before := range []string{"Liability", "Insurance"} {
+			move, again := moves(a, "Audit", before, 0), moves(b, "Audit", signature, 0)
+			move.way, again.way = way, way
+			for _, other := range []step{rewords(b, "Audit", 0), deletes(b, "Audit", 0), again} {
+				raced := other
+				raced.behind = 1
+				for order, steps := range map[string][]step{
+					"after": {move, other, {do: revert, by: a}}, "before": {other, move, {do: revert, by: b}}, "raced": {move, raced},
+				} {
+					t.Run(fmt.Sprintln(way, before, other.do, order), func(t *testing.T) {
+						t.Parallel()
+						d := begin(t, cluster, script{steps: steps})
+						d.play(d.steps...)
+						d.finish()
+					})
+				}
+			}
+		}
+	}
+}
+
+func TestARevertStrandsNoWordsOfOthersAndLeavesNoOtherClause(t *testing.T) {
+	const a, b = "editor-1", "editor-2"
+	cluster, added := start(t), wordsOf("Escrow", firstValues)
+	for name, story := range map[string]struct {
+		work, other [][2]string
+		isListed    bool
+	}{
+		"a new clause is reworded":       {[][2]string{{"Audit.", added + "\nAudit."}}, [][2]string{{"thirty summers", "ten summers"}}, true},
+		"a typed clause is added to":     {[][2]string{{"mornings.", "mornings.\n" + added}}, [][2]string{{"retains", "retains only"}}, true},
+		"a typed clause is deleted":      {[][2]string{{"mornings.", "mornings.\n" + added}}, [][2]string{{added + "\n", ""}}, true},
+		"a clause is added behind one":   {[][2]string{{"Notices", "Mail"}, {"mornings.", "mornings.\n" + added}}, [][2]string{{"Supplier", "Seller"}}, false},
+		"a clause is split":              {[][2]string{{" arrive", ".\nThey arrive"}, {"Supplier", "Seller"}}, [][2]string{{"Seller", "Vendor"}}, false},
+		"a clause is split, and its end": {[][2]string{{" arrive", ".\nThey arrive"}, {"mornings.", "mornings!"}}, nil, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			d := begin(t, cluster, script{})
+			for i, change := range slices.Concat(story.work, story.other) {
+				author := a
+				if i >= len(story.work) {
+					author = b
+				}
+				at, old, new := strings.Index(d.read().Text, change[0]), change[0], change[1]
+				for ; old != "" && new != "" && old[0] == new[0]; at++ {
+					old, new = old[1:], new[1:]
+				}
+				for old != "" && new != "" && old[len(old)-1] == new[len(new)-1] {
+					old, new = old[:len(old)-1], new[:len(new)-1]
+				}
+				d.post("edits", object{"author": author, "patches": []object{{"at": at, "delete": len(old), "insert": new}}})
+			}
+			d.revert(a)
+			text, items := d.read().Text, d.toCheck()
+			if _, isWhole := find(text, "Notices"); !isWhole || len(items) > 0 != story.isListed {
+				t.Errorf("%s\nlists %+v", text, items)
+			}
+		})
 	}
 }

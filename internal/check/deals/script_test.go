@@ -35,6 +35,10 @@ const (
 	byRetyping            // likewise, as plain words
 	byPasting             // a slice, after an edit that cuts it
 	ways
+
+	// Only drawRetyped has these.
+	withEndBefore // as plain words, with the line end before the clause and not its own
+	inOnePatch    // which retypes all the clauses that it passes
 )
 
 type step struct {
@@ -107,6 +111,21 @@ func draw(seed uint64) script {
 			back, theirs = sent, append(theirs, step{do: decide})
 		}
 		s.steps, done = slices.Insert(slices.Insert(s.steps, back, theirs...), sent, step{do: send}), back+len(theirs)+1
+	}
+	return s
+}
+
+// drawRetyped has all our moves made as plain words, in the ways that name no paragraph. Unless nothing races, a mover is reverted at the end.
+func drawRetyped(seed uint64) script {
+	s, r := draw(seed), rand.New(rand.NewPCG(seed, 2))
+	var movers []string
+	for i, c := range s.steps {
+		if c.do == move && c.by != them {
+			s.steps[i].way, movers = pick(r, []way{withEndBefore, inOnePatch}), append(movers, c.by)
+		}
+	}
+	if len(movers) > 0 && !s.isSerial {
+		s.steps = append(s.steps, step{do: revert, by: pick(r, movers)})
 	}
 	return s
 }

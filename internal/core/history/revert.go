@@ -93,6 +93,7 @@ func (r *Reader) Undo(work Work, afford func(bytes int) error) (Undoing, error) 
 	if reached != r.Version().Sum() {
 		f.trail, f.alone = sheet.NewTrail(), r.Version()
 	}
+	f.found.IsAlone = len(f.latest) == len(f.found.Edits)
 	return Undoing{f.trail, f.alone, f.found, f.latest}, errors.Join(err, scanErr)
 }
 
@@ -272,7 +273,7 @@ func (f *follower) visit(s span, trace []byte) (err error) {
 			replaced, _ := sheet.DecodeReplaced(u.before) // An edit of an old format names no paragraphs.
 			ends, endsOf = replaced.DeletedEnds(u.since), entry
 		}
-		if i, _ := slices.BinarySearchFunc(ends, at, func(end sheet.Paragraph, at int) int { return end.To - at }); i < len(ends) && ends[i].To < c.At+c.Deleted {
+		if i, _ := slices.BinarySearchFunc(ends, at, func(end sheet.Paragraph, at int) int { return end.To - at }); i < len(ends) && ends[i].To <= c.At+c.Deleted {
 			f.found.Overruled = append(f.found.Overruled, ends[i].ID())
 		}
 	}

@@ -151,6 +151,9 @@ const isSet = "="
 
 func propertyKey(id ID, name string) string { return propertyPrefix + string(id) + "/" + name }
 
+// Current gives a paragraph what has been set under its IDs, though it may have left the text.
+func (s *Sheet) Current(mark Mark) Mark { return s.current(mark) }
+
 // current adds what has been set since a paragraph was made. Among its IDs, the last decides.
 func (s *Sheet) current(stored Mark) Mark {
 	stored = stored.withSpread()

@@ -2,6 +2,7 @@ package sheet
 
 import (
 	"math"
+	"slices"
 	"strings"
 
 	"quillmesh.dev/quillmesh/internal/core/text"
@@ -85,7 +86,7 @@ func (p *Plan) ReplacedIn(overlaid *Sheet) (r Replaced) {
 	return r
 }
 
-// DeletedEnds gives the paragraphs whose ends it deleted, in order, with only To and their marks. The changes are as for Trail.Take.
+// DeletedEnds gives the paragraphs whose ends it deleted or gave to another, in order, with only To and their marks. The changes are as for Trail.Take.
 func (r Replaced) DeletedEnds(since []Change) (ends []Paragraph) {
 	survivors := survivorsOf(since)
 	for _, span := range r.deleted {
@@ -95,6 +96,14 @@ func (r Replaced) DeletedEnds(since []Change) (ends []Paragraph) {
 			}
 		}
 	}
+	for _, x := range r.repainted {
+		if was, _ := splitMark(x.was); was.ID() != "" && !Mark(x.is).Has(was.ID()) {
+			for from := range survivors.of(x.from, x.to) {
+				ends = append(ends, Paragraph{To: from, Mark: was})
+			}
+		}
+	}
+	slices.SortStableFunc(ends, func(a, b Paragraph) int { return a.To - b.To })
 	return ends
 }
 

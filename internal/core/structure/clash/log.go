@@ -16,6 +16,7 @@ type kind byte
 
 const (
 	moved     kind = 'm' // or pasted, or put back
+	reordered kind = 'r' // by one patch that retyped it and others, any of which may be the one that moved
 	cut       kind = 'c'
 	commented kind = 'k'
 	retyped   kind = 'f' // a part of a figure
@@ -153,6 +154,12 @@ func record(p *sheet.Plan, id sheet.ID, e entry) {
 
 // HasMoved reports whether a paragraph has ever been moved, pasted or put back.
 func HasMoved(s *sheet.Sheet, id sheet.ID) bool { return logOf(s, id).count(moved) > 0 }
+
+// mayHaveMoved is also true of a paragraph that has changed places with another.
+func mayHaveMoved(s *sheet.Sheet, id sheet.ID) bool {
+	l := logOf(s, id)
+	return l.count(moved)+l.count(reordered) > 0
+}
 
 // movedBy names the paragraphs of which any of some edits is among the latest movers. It goes through all the logs.
 func movedBy(s *sheet.Sheet, edits []string) (ids []sheet.ID) {

@@ -17,7 +17,7 @@ const mostLines = 1000
 // shortestMoved is the fewest bytes that count as moved if they are less than a line. Fewer may be in two patches by chance.
 const shortestMoved = 12
 
-// A patchedLine is one with words and an ID, whose end a patch deletes or writes.
+// A patchedLine is one with words and an ID, whose end a patch deletes or writes. Or the patch has all its words, and the end before them.
 type patchedLine struct {
 	sheet.Paragraph
 	patch   int
@@ -36,7 +36,7 @@ func changedLines(p *sheet.Plan, patches []text.Patch) (all patchedLines) {
 			if len(*lines) >= mostLines {
 				return
 			}
-			if line.From < line.To && line.To < to && line.ID() != "" {
+			if line.From < line.To && (line.To < to || line.To == to && line.From > from) && line.ID() != "" {
 				*lines = append(*lines, patchedLine{line, patch, line.From >= from})
 			}
 		}
@@ -52,9 +52,35 @@ func changedLines(p *sheet.Plan, patches []text.Patch) (all patchedLines) {
 	return all
 }
 
-// Note logs what an edit with some plan moves or cuts, and the figures that they change in part. It reports whether there was anything.
+// reordered names the lines that one patch both deletes and writes, if it has put any other of those on their other side.
+// Nothing says which of two such lines has moved.
+func (all patchedLines) reordered() (ids []sheet.ID) {
+	if len(all.deleted) < 2 || len(all.written) < 2 {
+		return nil
+	}
+	placeOf := map[sheet.ID]int{}
+	for i, line := range all.deleted {
+		placeOf[line.ID()] = i
+	}
+	var places []int // among the deleted lines, in the order in which they are written
+	for _, line := range all.written {
+		if i, found := placeOf[line.ID()]; found && all.deleted[i].patch == line.patch {
+			places = append(places, i)
+		}
+	}
+	sorted, latest := slices.Sorted(slices.Values(places)), -1
+	for k, i := range places {
+		if latest = max(latest, i); i != latest || i != sorted[k] {
+			ids = append(ids, all.deleted[i].ID())
+		}
+	}
+	return ids
+}
+
+// Note logs what an edit with some plan moves or cuts, and the figures that they change in part. It reports whether there was anything,
+// and gives the paragraphs that it cuts.
 // Of a patch within a line it reads only the deleted words and their neighbours.
-func Note(p *sheet.Plan, e *text.Edit, strength text.Strength) (hasNoted bool) {
+func Note(p *sheet.Plan, e *text.Edit, strength text.Strength) (hasNoted bool, cuts []sheet.Paragraph) {
 	patches, author := e.Patches, nameOf(e.Author)
 	note := func(id sheet.ID, e entry) {
 		if id != "" {
@@ -91,12 +117,16 @@ func Note(p *sheet.Plan, e *text.Edit, strength text.Strength) (hasNoted bool) {
 	for _, line := range lines.deleted {
 		if line.isWhole && !isWritten[line.ID()] {
 			note(line.ID(), newEntry(cut, p.Edit())+author)
+			cuts = append(cuts, line.Paragraph)
 		}
+	}
+	for _, id := range lines.reordered() {
+		note(id, newEntry(reordered, p.Edit()))
 	}
 	for _, at := range movedWords(p.Base(), patches) {
 		note(keyOf(p.Base(), p.Base().ParagraphAt(at)), newEntry(moved, p.Edit())+author)
 	}
-	return hasNoted
+	return hasNoted, cuts
 }
 
 func nameOf(author text.Author) entry { return entry(shortName(text.LoginOf(author.Name))) }

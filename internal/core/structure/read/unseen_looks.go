@@ -180,5 +180,5 @@ func (d *Document) formattingToCheck() (items []Item) {
 			items = append(items, it)
 		}
 	}
-	return append(items, d.pastedToCheck(cuts)...)
+	return slices.Concat(items, d.pastedToCheck(cuts), d.cutStylesToCheck())
 }

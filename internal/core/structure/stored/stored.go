@@ -294,8 +294,9 @@ func (v *Version) emit(p *sheet.Plan, strength text.Strength, accepts *review.Su
 	}
 	// These come last, so that no revert takes back a log, or a record which all that read alike share.
 	clash.ListMixed(p, mixed)
-	hasNoted := clash.Note(p, e, strength) || len(mixed) > 0
-	hasNoted = accepts == nil && v.listOwnRaces(p, e) || hasNoted
+	hasNoted, cuts := clash.Note(p, e, strength)
+	read.RecordCuts(p, cuts)
+	hasNoted = accepts == nil && v.listOwnRaces(p, e) || hasNoted || len(mixed) > 0
 	hasNoted = isPlain && isWrittenUnseen(e, accepts) && clash.ListMisread(p, e.Patches) || hasNoted
 	if strength == text.Editing && read.RecordTypedCitations(p, meanings, isPlain) || hasNoted {
 		emitValuesAgain(p, strength, e)

@@ -1,6 +1,7 @@
 package stories
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/structure/operation"
 	"quillmesh.dev/quillmesh/internal/core/structure/race"
+	"quillmesh.dev/quillmesh/internal/core/structure/read"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
@@ -163,16 +165,36 @@ func TestBoldWordsThatAreSwappedWithOthersAreListed(t *testing.T) {
 	}
 }
 
-func TestBugTheStyleOfANamedParagraphIsLostToARacedCut(t *testing.T) {
-	known.Bug(t, "raced-style", "is not listed")
+func TestTheStyleThatARacedCutMissedIsListedOnceItsWordsArePasted(t *testing.T) {
 	const words, cut = "Fees are due\nTax is net\n", "Fees are due\n"
-	r := startWith(1, words, true)
-	base := r.Docs[0].Version()
-	r.operate(0, base, operation.Request{Operations: []op{{Op: "paragraph", Set: look{"align": "right"}}}})
-	r.plain(1, base, text.Patch{Delete: len(cut)})
-	r.plain(1, r.Docs[1].Version(), text.Patch{At: r.Sheet(1).Len(), Insert: cut})
-	if r.listAll(2); len(r.Open(0).ToCheck()) == 0 {
-		t.Error("the pasted clause lacks its alignment, and is not listed")
+	for _, order := range []string{"style first", "cut first", "no race"} {
+		for styler := range mesh.Site(2) {
+			r := startWith(1, words, true)
+			base := r.Docs[0].Version()
+			style := func() {
+				r.operate(styler, base, operation.Request{Operations: []op{{Op: "paragraph", Set: look{"align": "right"}}}})
+			}
+			if order != "cut first" {
+				style()
+			}
+			if order == "no race" {
+				r.Sync()
+				base = r.Docs[1].Version()
+			}
+			if r.plain(1, base, text.Patch{Delete: len(cut)}); order == "cut first" {
+				style()
+			}
+			r.Sync()
+			r.plain(1, r.Docs[1].Version(), text.Patch{At: r.Sheet(1).Len(), Insert: cut})
+			r.Sync()
+			isOnPaste := func(it read.Item) bool { return it.At != nil && it.Text+"\n" == cut }
+			if items := r.listed(0); slices.ContainsFunc(items, isOnPaste) == (order == "no race") {
+				t.Errorf("%s, at site %d: %+v", order, styler, items)
+			}
+			if r.confirmAll(); len(r.listed(0)) > 0 {
+				t.Errorf("%s: confirming leaves %+v", order, r.listed(0))
+			}
+		}
 	}
 }
 
