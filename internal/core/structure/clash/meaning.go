@@ -18,11 +18,15 @@ import (
 // nearStruck is how many characters from a patch some struck words still bear on its meaning.
 const nearStruck = 80
 
-// ListMisread is for the plan of some plain patches whose writer saw no formatting. It reports whether it has listed any line.
+// ListMisread is for the plan of some plain patches whose writer may have seen no formatting. It reports whether it has listed any line.
+// A person who picks out just the raised characters has seen them.
 // Unless some character near a patch is raised or struck out, it reads only the looks there.
-func ListMisread(p *sheet.Plan, patches []text.Patch) (hasListed bool) {
+func ListMisread(p *sheet.Plan, patches []text.Patch, isByPerson bool) (hasListed bool) {
 	base := p.Base()
 	if !slices.ContainsFunc(patches, func(patch text.Patch) bool { return hasMeaningNear(base, patch) }) {
+		return false
+	}
+	if isByPerson && len(patches) == 1 && replacesOnlyRaised(base, patches[0]) {
 		return false
 	}
 	var written []sheet.Span
@@ -76,6 +80,15 @@ func hasMeaningNear(s *sheet.Sheet, patch text.Patch) bool {
 		}
 	}
 	return false
+}
+
+func replacesOnlyRaised(s *sheet.Sheet, patch text.Patch) bool {
+	for span := range s.Spans(patch.At, patch.At+patch.Delete) {
+		if !vocab.IsRaised(span.Look) {
+			return false
+		}
+	}
+	return patch.Delete > 0
 }
 
 // struckBeside gives the offsets of the struck words that lie among some characters, or near them in their lines.

@@ -297,19 +297,20 @@ func (v *Version) emit(p *sheet.Plan, strength text.Strength, accepts *review.Su
 	hasNoted, cuts := clash.Note(p, e, strength)
 	read.RecordCuts(p, cuts)
 	hasNoted = accepts == nil && v.listOwnRaces(p, e) || hasNoted || len(mixed) > 0
-	hasNoted = isPlain && isWrittenUnseen(e, accepts) && clash.ListMisread(p, e.Patches) || hasNoted
+	hasNoted = isPlain && listMisread(p, e, accepts) || hasNoted
 	if strength == text.Editing && read.RecordTypedCitations(p, meanings, isPlain) || hasNoted {
 		emitValuesAgain(p, strength, e)
 	}
 }
 
-// isWrittenUnseen reports whether a plain edit's writer may have seen only the text. The editor's plain edits only type, or only delete.
-func isWrittenUnseen(e *text.Edit, accepts *review.Suggestion) bool {
-	if accepts != nil && accepts.Mode != review.Suggest {
-		return accepts.Mode != review.Settle
+// listMisread is for a plain edit. It spares those that the editor makes, which only type or only delete, and are not guarded.
+func listMisread(p *sheet.Plan, e *text.Edit, accepts *review.Suggestion) (hasListed bool) {
+	if accepts != nil && accepts.Mode == review.Settle {
+		return false
 	}
-	isByAgent := e.Author.Agent || accepts != nil && accepts.Author.Agent
-	return isByAgent || slices.ContainsFunc(e.Patches, func(p text.Patch) bool { return p.Delete > 0 && p.Insert != "" })
+	isByProgram := e.Author.Agent || accepts != nil && (accepts.Author.Agent || accepts.Mode == review.IfUnchanged)
+	replaces := func(patch text.Patch) bool { return patch.Delete > 0 && patch.Insert != "" }
+	return (isByProgram || slices.ContainsFunc(e.Patches, replaces)) && clash.ListMisread(p, e.Patches, !isByProgram)
 }
 
 func everything(from, to int) iter.Seq2[int, int] {

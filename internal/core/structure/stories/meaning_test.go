@@ -69,6 +69,7 @@ func TestAPersonWhoTypesInAPowerListsNothing(t *testing.T) {
 	r.operate(0, r.Docs[0].Version(), operation.Request{Operations: []op{{Op: "format", From: 2, To: 3, Set: raised.Set}}})
 	r.plain(0, r.Docs[0].Version(), text.Patch{At: 3, Insert: "7"})
 	r.plain(0, r.Docs[0].Version(), text.Patch{At: 2, Delete: 1})
+	r.plain(0, r.Docs[0].Version(), text.Patch{At: 2, Delete: 1, Insert: "8"})
 	if items := r.Open(0).ToCheck(); len(items) > 0 {
 		t.Errorf("%+v", items)
 	}
