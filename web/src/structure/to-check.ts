@@ -56,7 +56,7 @@ const reasons: Record<ItemToCheck["reason"], string> = {
   mixed_words: "These words came from an unsettled conflict, so two wordings may run together. Correct them if need be, and confirm them.",
   displaced: "A conflict was settled here after the words around it had gone. Remove any stray words, and confirm it.",
   half_move: "Only a part of their move or rewording is accepted, so words may be doubled or lost. Accept the rest, or confirm this.",
-  misread: "This was rewritten as plain text, which does not show that words are raised or struck out. Correct it if need be, and confirm it.",
+  misread: "This was rewritten as plain text, which hides that words are raised or struck out. Correct it if need be, and confirm it.",
   unreverted: "A revert has left this clause alone, since it was moved or changed meanwhile. Correct it by hand, and confirm it.",
   in_text: "Word hides these words, but agents can read them. Confirm to take them out of the text.",
 };
