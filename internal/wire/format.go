@@ -57,6 +57,8 @@ const (
 	BackupsWrittenOnce
 	// Branches are the timelines that begin when one of two voters is replaced, which an earlier build would take for histories that were wound back.
 	Branches
+	// AgentsInAnyCase has an agent draw, and be capped, under one key however its name is written. An earlier build would count each spelling apart.
+	AgentsInAnyCase
 )
 
 // features is the one table of what each format turns on. A released format gets no more rows.
@@ -83,6 +85,7 @@ var features = map[Feature]struct {
 	TentativeSettings:  {"a change of a setting that gives way unless it is answered", 14},
 	BackupsWrittenOnce: {"a store of backups in which nothing is overwritten", 14},
 	Branches:           {"new names for versions after a voter is replaced", 14},
+	AgentsInAnyCase:    {"one cap for an agent's name in any case", 14},
 }
 
 // Format is the one that turns the feature on.
