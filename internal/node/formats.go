@@ -8,9 +8,13 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
+	"quillmesh.dev/quillmesh/internal/core/pool"
+	"quillmesh.dev/quillmesh/internal/identity/access"
 	"quillmesh.dev/quillmesh/internal/node/directory"
 	"quillmesh.dev/quillmesh/internal/node/peer"
+	"quillmesh.dev/quillmesh/internal/node/policy"
 	"quillmesh.dev/quillmesh/internal/problem"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
@@ -66,6 +70,11 @@ func (n *Node) TurnOnFormat(ctx context.Context, format int) error {
 	if heldBy := n.askAboutFormat(ctx, format); len(heldBy) > 0 && format > int(n.Format()) {
 		return problem.New(problem.BadRequest, "format %d stays off until every node is running, and reads it: %s", format, strings.Join(heldBy, "; "))
 	}
+	if wire.Format(format).Has(wire.AgentsInAnyCase) && !n.Format().Has(wire.AgentsInAnyCase) {
+		if err := n.putOffIgnoringCase(ctx, format); err != nil {
+			return err
+		}
+	}
 	if !n.turnOn(wire.Format(format)) {
 		return problem.New(problem.Recovering, "this node could not save format %d, and is stopping: send the same request to another", format)
 	}
@@ -75,6 +84,20 @@ func (n *Node) TurnOnFormat(ctx context.Context, format int) error {
 			format, strings.Join(silent, "; "))
 	}
 	return nil
+}
+
+// putOffIgnoringCase has every node go on counting agents as it does today, until a date that none can have reached when the format comes on.
+func (n *Node) putOffIgnoringCase(ctx context.Context, format int) error {
+	if !n.Format().Has(wire.Matters) { // The policy list can hold no setting yet.
+		if err := n.TurnOnFormat(ctx, int(wire.Matters.Format())); err != nil {
+			return err
+		}
+		n.askAboutFormat(ctx, format) // The nodes must expect its label again.
+	}
+	today := max(n.board.Day().Date(), pool.DateAt(time.Now(), n.Period()))
+	upgrade := access.Setting{Key: access.Key{Kind: access.OfUpgrade}, From: today + 2}
+	_, err := n.policy.Offer(access.WithCaller(ctx, nil), policy.Request{Setting: &upgrade})
+	return err
 }
 
 // askAboutFormat calls the roll, and returns the reasons not to turn a format on.
@@ -173,9 +196,17 @@ func (n *Node) turnOn(format wire.Format) (ok bool) {
 		return false
 	}
 	n.disk.tap.NoteRaising(n.Format())
-	n.format.TurnOn(format)
+	n.useFormat(format)
 	slog.Info("turned a format on", "format", format)
 	return true
+}
+
+// useFormat follows the store's stamp.
+func (n *Node) useFormat(format wire.Format) {
+	if format.Has(wire.AgentsInAnyCase) {
+		n.policy.Access().IgnoreAgentsCase()
+	}
+	n.format.TurnOn(format)
 }
 
 func (n *Node) describeFormat(nodes []NodeStatus) FormatStatus {

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/identity/auth"
 	"quillmesh.dev/quillmesh/internal/lab"
 	"quillmesh.dev/quillmesh/internal/lab/labtest"
 )
@@ -54,6 +55,46 @@ func TestACapCountsWhatWasChargedAndHeldBeforeTheUpgrade(t *testing.T) {
 	f.restart(f.Nodes[0], program, nil)
 	pay("acme.lease", 51, "", 429)
 	pay("acme.lease", 50, "", 200)
+	if f.breach() != nil && time.Since(day) < 24*time.Hour { // At midnight the caps start afresh.
+		t.Error(f.breach())
+	}
+}
+
+func TestAnAgentWithCapitalsKeepsItsDrawsThroughTheUpgrade(t *testing.T) {
+	t.Parallel()
+	program, f := labtest.Binary(t), &firm{rig: newRig(t, lab.Config{Binary: labtest.Released(t)})}
+	admin := caller{f.rig, f.Nodes[0], f.Admin}
+	base, edits := admin.ask("PUT /v1/docs/lease", "", status(200, 201)).Version, 0
+	pay := func(name string, tokens, want int) {
+		edits++
+		caller{f.rig, f.Nodes[edits%len(f.Nodes)], f.Credential(name, auth.Agent)}.ask("POST /v1/docs/lease/edits",
+			fmt.Sprintf(`{"id":"%s:%d","base":%q,"tokens":%d,"patches":[{"at":0,"insert":"x"}]}`, name, edits, base, tokens), status(want))
+	}
+	setCap := func(name string, limit int) {
+		admin.ask("PUT /v1/pool/caps/agent:"+name, fmt.Sprintf(`{"limit":%d}`, limit), status(200))
+	}
+	day := admin.get("/v1/pool").Day
+	setCap("*", 1000)
+	setCap("Gamma", 500)
+	setCap("gamma", 500)
+	setCap("Delta", 0)
+	pay("Alpha", 900, 200)
+	pay("Beta", 900, 200)
+	for _, n := range f.Nodes {
+		f.restart(n, program, nil)
+	}
+	said, err := f.finishUpgrade(program, admin.node)
+	f.expect(err == nil, "finish-upgrade said %q", said)
+	f.restart(f.Nodes[1], program, nil)
+	setCap("Beta", 950)
+	setCap("gamma", 0)
+	for range f.Nodes {
+		pay("Alpha", 101, 429)
+		pay("Beta", 51, 429)
+		pay("Gamma", 1, 429)
+		pay("delta", 1, 429)
+		pay("Beta", 10, 200)
+	}
 	if f.breach() != nil && time.Since(day) < 24*time.Hour { // At midnight the caps start afresh.
 		t.Error(f.breach())
 	}

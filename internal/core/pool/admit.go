@@ -25,8 +25,9 @@ type Request struct {
 	Unpriced bool
 	Limits   Limits // SetBudget.
 
-	arrived      mesh.Instant
-	matterInName CapKey
+	arrived          mesh.Instant
+	matterInName     CapKey
+	agentInLowerCase uint64 // 0 if its name has no capital.
 }
 
 // ArrivedAt says when a request came. A cap refuses it only for what the granter has found since then.

@@ -58,6 +58,8 @@ const keptDigests = 1024
 type Caps struct {
 	inForce atomic.Int64 // While it is 0, an edit takes no lock.
 
+	ignoresCaseFrom atomic.Pointer[Date]
+
 	mu      sync.RWMutex
 	byKey   map[CapKey]Cap
 	each    Cap
@@ -67,15 +69,21 @@ type Caps struct {
 }
 
 // Set binds every request that is admitted after it returns.
-func (cs *Caps) Set(id string, limit int64, version uint64) {
+func (cs *Caps) Set(id string, limit int64, version uint64) { cs.SetFor(id, id, limit, version) }
+
+// SetFor is Set for one spelling of a cap's ID. Each has a version of its own, since equal ones would cancel in the digest.
+func (cs *Caps) SetFor(spelling, id string, limit int64, version uint64) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
-	key := CapKeyOf(id)
+	key := CapKeyOf(spelling)
+	if spelling != id {
+		version *= uint64(key)
+	}
 	old := cs.byKey[key]
 	if id == EachAgent {
 		old = cs.each
 	}
-	if old.Version == version && old.Limit == limit && old.ID != "" {
+	if old.Version == version && old.Limit == limit && old.ID == id {
 		return
 	}
 	cs.changes++

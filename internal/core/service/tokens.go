@@ -47,7 +47,7 @@ func (s *Service) payForEdit(c *call, e *entry.Entry, edit *Edit) *problem.Error
 	}
 	// Without security the author may be an ID's writer, to which a client adds "/<run>" each time it starts.
 	agent, _, _ := strings.Cut(text.LoginOf(edit.Author.Name), "/")
-	return s.pay(c, e, edit.Doc, pool.Request{Kind: pool.Charge, Tokens: edit.Tokens, Hold: edit.Hold, Spender: pool.SpenderOf(edit.Doc, agent)})
+	return s.pay(c, e, edit.Doc, pool.Request{Kind: pool.Charge, Tokens: edit.Tokens, Hold: edit.Hold}.By(edit.Doc, agent))
 }
 
 // WaitsFor reports whether requests wait for something that a view without an absent member would bring: its tokens, or another decider.
@@ -58,9 +58,9 @@ func (s *Service) WaitsFor(absent mesh.Site) bool {
 
 // pay logs an entry together with its debit, or has its call wait for tokens.
 func (s *Service) pay(c *call, e *entry.Entry, doc string, request pool.Request) *problem.Error {
-	request = s.underCaps(doc, request).ArrivedAt(c.arrived)
-	account := s.state.Account
-	op, verdict := account.Admit(s.PoolInputs(), request)
+	account, inputs := s.state.Account, s.PoolInputs()
+	request = account.Spelled(inputs, s.underCaps(doc, request)).ArrivedAt(c.arrived)
+	op, verdict := account.Admit(inputs, request)
 	if !s.config.Log.Writable() && (verdict != pool.Paid || account.Budgeted(request.Spender) || account.Capped(s.config.Board, op) || !s.config.Log.SpeculationCovers(op)) {
 		return ErrRejoining
 	}

@@ -21,7 +21,7 @@ func (s *server) keepToVisibleUse(c *call, caps []listedCap) (err error) {
 		listed, query := &caps[i], tokens.SpendQuery{Reader: reader, Caller: c.who.name()}
 		matter, isMatter := strings.CutPrefix(listed.ID, pool.MatterPrefix)
 		switch {
-		case listed.Day.IsZero(), listed.ID == pool.AgentPrefix+c.who.name(), isMatter && !c.who.access.WallsOffPartOf(reader, matter):
+		case listed.Day.IsZero(), c.isOwnCap(listed.ID), isMatter && !c.who.access.WallsOffPartOf(reader, matter):
 			continue
 		case isMatter:
 			query.Only.Matter = matter
@@ -32,7 +32,7 @@ func (s *server) keepToVisibleUse(c *call, caps []listedCap) (err error) {
 		if err != nil {
 			return err
 		}
-		listed.Used, listed.Partial = byCap[listed.ID], true
+		listed.Used, listed.Partial = byCap[s.policy.Access().OneSpelling(listed.ID)], true
 	}
 	return nil
 }
@@ -43,7 +43,7 @@ func (s *server) spentUnderCaps(c *call, day time.Time, query tokens.SpendQuery)
 	delete(byAgent, "")
 	rights, byCap := s.policy.Access(), map[string]int64{}
 	for agent, spent := range byAgent {
-		own := pool.AgentPrefix + text.LoginOf(agent)
+		own := rights.OneSpelling(pool.AgentPrefix + text.LoginOf(agent))
 		byCap[own] += spent
 		byCap[pool.MatterPrefix+query.Only.Matter] += spent
 		if rights.Cap(own).Limit == tokens.NoLimit {

@@ -90,10 +90,14 @@ func (c *call) checkCapOf(id string) error {
 	if matter, isMatter := strings.CutPrefix(id, pool.MatterPrefix); isMatter {
 		return c.checkSpendOf(matter)
 	}
-	if id == pool.AgentPrefix+c.who.name() {
+	if c.isOwnCap(id) {
 		return nil
 	}
 	return c.checkSpendOf("")
+}
+
+func (c *call) isOwnCap(id string) bool {
+	return pool.InLowerCase(id) == pool.InLowerCase(pool.AgentPrefix+c.who.name())
 }
 
 func (s *server) cap(c *call) error {
@@ -106,7 +110,7 @@ func (s *server) cap(c *call) error {
 	}
 	q, state, use := c.query(), s.policy.Access().Cap(id), tokens.CapUse{}
 	if !q.Has("used") || q.flag("used") {
-		use, err = tokens.CapUseOp.Do(&c.req, []string{id})
+		use, err = tokens.CapUseOp.Do(&c.req, []string{state.ID})
 	}
 	if err = cmp.Or(q.err, err); err != nil {
 		return err

@@ -51,11 +51,11 @@ func TestALoginInAnyCaseAndASignatureAreOnePerson(t *testing.T) {
 		ask(200, c.Admin, "PUT /v1/admin/walls/"+matter, `{"docs":["shared*"],"names":["$ann"]}`)
 		ask(403, ann, "GET "+shared, "")
 
-		// Here the name is an agent's, whose cap counts what it has spent before. A cap needs the login's own case.
+		// Here the name is an agent's, whose cap counts what it has spent before.
 		agent := c.Credential(login, auth.Agent)
 		paid := fmt.Sprintf(`{"id":"$id:%%d","base":%q,"tokens":60,"patches":[{"at":0,"insert":"x"}]}`, base)
 		ask(200, agent, "POST "+doc+"/edits", fmt.Sprintf(paid, 3))
-		ask(200, c.Admin, "PUT /v1/pool/caps/agent:Ann%20Berg%20("+login+")", `{"limit":100}`)
+		ask(200, c.Admin, "PUT /v1/pool/caps/agent:"+escaped, `{"limit":100}`)
 		ask(429, agent, "POST "+doc+"/edits", fmt.Sprintf(paid, 4))
 		ask(429, agent, "POST "+doc+"/reservations", `{"id":"$id:5","tokens":60}`)
 		shows(c.Admin, "/v1/pool/spend?agent="+escaped, `"tokens":60`, true)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/identity/latest"
 )
 
@@ -18,10 +19,11 @@ type Key struct {
 type Kind uint32
 
 const (
-	OfMatter Kind = iota + 1 // the matter with that ID
-	OfFiling                 // the matter into which the document of that name was refiled
-	OfCap                    // the cap with that ID
-	OfPrices                 // the prices of the model of that name
+	OfMatter  Kind = iota + 1 // the matter with that ID
+	OfFiling                  // the matter into which the document of that name was refiled
+	OfCap                     // the cap with that ID
+	OfPrices                  // the prices of the model of that name
+	OfUpgrade                 // the first date on which agents draw under their names in lower case, in a cluster that once told the cases apart
 )
 
 // Reach gives the documents on which a setting bears, by their own or their filed names.
@@ -42,6 +44,7 @@ type Setting struct {
 	FiledIn string
 	Cap     int64   // or pool.NoLimit
 	Prices  []Price // in order
+	From    pool.Date
 }
 
 // SettingChange is a Setting in its place among the others of its key.
@@ -87,8 +90,11 @@ func (t *Table) ApplySetting(c SettingChange) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.settings.apply(c)
-	if c.Kind == OfCap {
+	switch c.Kind {
+	case OfCap:
 		t.bindCap(strings.Clone(c.Name))
+	case OfUpgrade:
+		t.bindCaps(nil)
 	}
 }
 
@@ -105,11 +111,8 @@ func (t *Table) ReplaceSettings(changes iter.Seq2[SettingChange, error]) error {
 	defer t.mu.Unlock()
 	old := t.settings.caps
 	t.settings = next
-	for _, caps := range [...]map[string]latest.Values[int64]{old, next.caps} {
-		for id := range caps {
-			t.bindCap(id)
-		}
-	}
+	t.bindCaps(old)
+	t.bindCaps(next.caps)
 	return nil
 }
 
@@ -126,6 +129,10 @@ func (s *settings) apply(c SettingChange) {
 		s.applyToMatter(c)
 	case OfCap, OfPrices:
 		s.spending.apply(c, s.replaced)
+	case OfUpgrade:
+		if !c.Void {
+			s.ignoresCaseFrom = max(s.ignoresCaseFrom, c.From)
+		}
 	}
 }
 
@@ -170,7 +177,7 @@ func (t *Table) Standing(key Key) latest.Changes {
 	case OfFiling:
 		return t.settings.filings[key.Name].Changes()
 	case OfCap:
-		return t.settings.caps[key.Name].Changes()
+		return t.valuesOfCap(key.Name).Changes()
 	case OfPrices:
 		return t.settings.prices[key.Name].Changes()
 	}

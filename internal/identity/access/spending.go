@@ -17,37 +17,49 @@ type Price struct {
 
 // spending has the caps by their IDs, and each model's prices in order of time.
 type spending struct {
-	caps   map[string]latest.Values[int64]
+	caps   map[string]latest.Values[capValue]
 	prices map[string]latest.Values[[]Price]
+
+	spellings       map[string][]string // of the caps' IDs that have capitals, by the ID in lower case
+	ignoresCaseFrom pool.Date           // 0 unless the cluster was upgraded
+}
+
+type capValue struct {
+	id    string
+	limit int64
 }
 
 func (s *spending) apply(c SettingChange, replaced latest.Replaced) {
 	if s.caps == nil {
-		s.caps, s.prices = map[string]latest.Values[int64]{}, map[string]latest.Values[[]Price]{}
+		s.caps, s.prices, s.spellings = map[string]latest.Values[capValue]{}, map[string]latest.Values[[]Price]{}, map[string][]string{}
 	}
-	if name := strings.Clone(c.Name); c.Kind == OfCap {
-		s.caps[name] = s.caps[name].With(latest.Value[int64]{Change: c.Change, Is: c.Cap}, c.Replaces, replaced)
-	} else {
+	name := strings.Clone(c.Name)
+	if c.Kind == OfPrices {
 		s.prices[name] = s.prices[name].With(latest.Value[[]Price]{Change: c.Change, Is: c.Prices}, c.Replaces, replaced)
+		return
 	}
+	if lower := pool.InLowerCase(name); lower != name && !slices.Contains(s.spellings[lower], name) {
+		s.spellings[lower] = append(s.spellings[lower], name)
+	}
+	s.caps[name] = s.caps[name].With(latest.Value[capValue]{Change: c.Change, Is: capValue{name, c.Cap}}, c.Replaces, replaced)
 }
 
 // CapState is a cap as it binds.
 type CapState struct {
-	ID       string
-	Limit    int64 // or pool.NoLimit
+	ID       string // as the change that holds spelt it
+	Limit    int64  // or pool.NoLimit
 	Changes  latest.Changes
 	Conflict bool // changes that differ have raced, and this is the lowest of them
 }
 
-func (s *spending) capState(id string) CapState {
-	values := s.caps[id]
+func (t *Table) capState(id string) CapState {
+	values := t.valuesOfCap(id)
 	state := CapState{ID: id, Limit: pool.NoLimit, Changes: values.Changes()}
-	for _, v := range values.Binding() {
-		if v.Is != pool.NoLimit && (state.Limit == pool.NoLimit || v.Is < state.Limit) {
-			state.Limit = v.Is
+	for i, v := range values.Binding() {
+		if i == 0 || v.Is.limit != pool.NoLimit && (state.Limit == pool.NoLimit || v.Is.limit < state.Limit) {
+			state.ID, state.Limit = v.Is.id, v.Is.limit
 		}
-		state.Conflict = state.Conflict || v.Is != values[0].Is
+		state.Conflict = state.Conflict || v.Is.limit != values[0].Is.limit
 	}
 	return state
 }
@@ -55,19 +67,11 @@ func (s *spending) capState(id string) CapState {
 // BindCaps has the table keep the pool's caps up to date. It must be called before any setting is applied.
 func (t *Table) BindCaps(caps *pool.Caps) { t.bound = caps }
 
-// bindCap needs the lock.
-func (t *Table) bindCap(id string) {
-	if t.bound != nil {
-		state := t.settings.capState(id)
-		t.bound.Set(id, state.Limit, state.Changes.Digest())
-	}
-}
-
 // Cap has no limit if it has never been set.
 func (t *Table) Cap(id string) CapState {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	return t.settings.capState(id)
+	return t.capState(id)
 }
 
 // Caps lists those that have a limit, in order of their IDs.
@@ -80,7 +84,7 @@ func (t *Table) Caps(after string, limit int, wanted func(id string) bool) (caps
 		if id <= after || len(caps) == limit {
 			continue
 		}
-		if state := t.Cap(id); state.Limit != pool.NoLimit && wanted(id) {
+		if state := t.Cap(id); state.ID == id && state.Limit != pool.NoLimit && wanted(id) {
 			caps = append(caps, state)
 		}
 	}

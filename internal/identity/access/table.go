@@ -22,6 +22,8 @@ type Table struct {
 	proposed *Table         // or nil; it never changes
 	settings settings
 	bound    *pool.Caps // or nil
+
+	ignoresCase bool // in the IDs of agents' caps
 }
 
 // SetProposed replaces the walls, and the ends of shares, that are enforced though they may yet be withdrawn. They are not listed.

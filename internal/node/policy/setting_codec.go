@@ -49,6 +49,8 @@ func encodeValue(s access.Setting) wire.Writer {
 		}
 	case access.OfCap:
 		value.Int(s.Cap)
+	case access.OfUpgrade:
+		value.Uint(uint64(s.From))
 	case access.OfPrices:
 		value.Count(len(s.Prices))
 		for _, p := range s.Prices {
@@ -131,6 +133,8 @@ func decodeSetting(r record) (record, error) {
 		c.FiledIn = value.text()
 	case access.OfCap:
 		c.Cap = max(value.Int(), pool.NoLimit)
+	case access.OfUpgrade:
+		c.From = pool.Date(value.Uint())
 	case access.OfPrices:
 		for range value.Count() {
 			from := value.Int()

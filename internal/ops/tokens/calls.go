@@ -59,10 +59,10 @@ func (o *Ops) ReportCall(ctx context.Context, call ModelCall, tokens int64, last
 }
 
 func (o *Ops) callStepHere(ctx context.Context, step callStep) (reservation string, err error) {
-	request := pool.Request{
+	request := heldIn(step.Doc, pool.Request{
 		Kind: step.Kind, Tokens: step.Tokens, TTL: step.For, Hold: step.Doc + "\n" + step.Owner + "\n" + step.ID,
-		Holder: step.Holder, Spender: spenderIn(step.Doc, step.Holder), Model: step.Model,
-	}
+		Holder: step.Holder, Model: step.Model,
+	})
 	if step.Kind == pool.Owe {
 		request.For = step.OnBehalfOf
 	} else if step.Kind == pool.ReportUsage {

@@ -40,7 +40,7 @@ func (o *Ops) CapUse(ctx context.Context, ids []string) (CapUse, error) {
 			keys = nil
 			break
 		}
-		keys = append(keys, pool.CapKeyOf(id))
+		keys = append(keys, o.keysOf(id)...)
 	}
 	var all pool.CapUse
 	for _, p := range node.Everywhere(ctx, o.node, methodCapUse, func(shards placement.Set) capsOn { return capsOn{dayOf{shards, day}, keys} }) {
@@ -54,7 +54,10 @@ func (o *Ops) CapUse(ctx context.Context, ids []string) (CapUse, error) {
 	}
 	use := CapUse{day.Start(o.node.Period()), map[string]int64{}}
 	for _, id := range ids {
-		use.Used[id] = all.Of(pool.CapKeyOf(id))
+		use.Used[id] = 0
+		for _, key := range o.keysOf(id) {
+			use.Used[id] = max(use.Used[id], all.Of(key))
+		}
 	}
 	use.Used[pool.EachAgent] = 0
 	for key := range all.Used {
@@ -63,6 +66,14 @@ func (o *Ops) CapUse(ctx context.Context, ids []string) (CapUse, error) {
 		}
 	}
 	return use, nil
+}
+
+// keysOf gives a key for each spelling of a cap. Only the one in lower case is used, except just after an upgrade, when the cap binds each apart.
+func (o *Ops) keysOf(id string) (keys []pool.CapKey) {
+	for _, spelling := range o.node.Policy().Access().Spellings(id) {
+		keys = append(keys, pool.CapKeyOf(spelling))
+	}
+	return keys
 }
 
 func (o *Ops) capUseHere(ctx context.Context, q capsOn) (all pool.CapUse, _ error) {
@@ -76,7 +87,5 @@ func (o *Ops) capUseHere(ctx context.Context, q capsOn) (all pool.CapUse, _ erro
 	return all, err
 }
 
-// spenderIn says whose budget and cap a hold counts against. Without security, its holder may be a signature.
-func spenderIn(doc string, holder Holder) pool.Spender {
-	return pool.SpenderOf(doc, text.LoginOf(holder.Name))
-}
+// heldIn says whose budget and cap a hold counts against. Without security, its holder may be a signature.
+func heldIn(doc string, r pool.Request) pool.Request { return r.By(doc, text.LoginOf(r.Holder.Name)) }

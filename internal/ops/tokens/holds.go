@@ -50,7 +50,7 @@ func (o *Ops) reserveHere(ctx context.Context, r Reservation) (Hold, error) {
 	if err != nil {
 		return Hold{}, err
 	}
-	request := pool.Request{Kind: pool.Reserve, Tokens: r.Tokens, Hold: key, TTL: r.For, Holder: r.Holder, Spender: spenderIn(r.Doc, r.Holder)}
+	request := heldIn(r.Doc, pool.Request{Kind: pool.Reserve, Tokens: r.Tokens, Hold: key, TTL: r.For, Holder: r.Holder})
 	request.RepeatOnly = review.CheckNewID(r.ID) != nil
 	answer, err := o.holdWithin(ctx, r.Bound, r.Doc, request)
 	if err != nil {

@@ -6,7 +6,7 @@ Status: fixed. Found by an independent check.
 
 **Cause.** Each place compared names in its own way.
 
-**Fix.** Mentions, Needs me, teams, shares, walls and the filters of suggestions and spend take the login out of a signature, and ignore case. A cap takes a signature too, but [still needs the login's own case](screens-12.md). The index is made again.
+**Fix.** Mentions, Needs me, teams, shares, walls and the filters of suggestions and spend take the login out of a signature, and ignore case. Caps [have a fix of their own](screens-12.md). The index is made again.
 
 **Test.** `TestALoginInAnyCaseAndASignatureAreOnePerson`.
 

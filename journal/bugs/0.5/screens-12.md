@@ -1,11 +1,20 @@
-# screens-12: a cap misses an agent in another case
+# screens-12: a cap missed an agent in another case
 
-Status: open. Found by an independent check. A fix was made and undone.
+Status: fixed. Found by an independent check.
 
 **How it showed.** A pause of `Drafter` missed `drafter`.
 
-**The fix that was undone.** Agents drew, and were capped, under their names in lower case. A second check found that worse than the bug. Beside nodes of release 0.4, an answered pause of `Drafter` was stored as `drafter` and bound nothing there. After the upgrade, a new cap forgot what such an agent had spent that day, and of two stored caps in different cases a pause reached only one.
+**Cause.** Draws and caps are kept by a hash of the name as it is written.
 
-**What a fix needs.** A format gate that takes effect at the start of a day, since draws are kept by a hash of the name, and one rule for stored caps in several spellings.
+**The fix that was undone.** Agents drew, and were capped, under their names in lower case, with no gate. Beside nodes of release 0.4 an answered pause of `Drafter` then bound nothing. After the upgrade, a new cap forgot what such an agent had spent that day, and of two stored caps in different cases a pause reached only one.
 
-**Test.** None in the project. The check's script for the mixed cluster passes again.
+**Fix.** Nothing changes before format 14. From then on:
+
+- A cap is still stored as it was written. The changes of all its spellings count as one setting's, so the lowest holds, and the next change replaces them all.
+- An agent draws under its name in lower case. The books have only hashes, so earlier draws cannot be moved. `finish-upgrade` therefore first puts a date in the policy list, two midnights ahead, before which each spelling keeps its own draws. A new cluster has no such record, and needs none.
+
+We also weighed storing a cap under the spelling that the day's ledger has. The ledger lacks holds, a pause would wait for it, and an agent that changed keys at noon would get `agent:*` afresh.
+
+**Test.** `TestALoginInAnyCaseAndASignatureAreOnePerson`, the seeded `TestAllSpellingsOfACapAreOneOnceCaseIsIgnored`, `TestAnUpgradedClusterDrawsUnderOneNameOnlyFromItsDate`, and `TestAnAgentWithCapitalsKeepsItsDrawsThroughTheUpgrade` on real processes of 0.4. The changeover itself was seen by a script, with days of 8 s.
+
+**Cost.** Until that date, a cap binds only the spellings that some change of it has had, and the one in lower case, each with a count of its own. `finish-upgrade` takes two more round trips. Two stored caps that differ only in case show as a conflict until the next change.

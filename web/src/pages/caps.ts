@@ -76,8 +76,8 @@ export function capsSection({ client, me }: Visit): HTMLElement {
     const caps = new Map<string, Cap>([[eachAgent, { id: eachAgent, limit: null, used: 0 }]]);
     const usage = await client.call<{ agents: { name: string; spent: number }[] }>("/v1/pool/usage");
     for (const { name, spent } of usage.agents.filter(({ name }) => name).slice(0, shownAgents))
-      caps.set(`agent:${name}`, { id: `agent:${name}`, limit: null, used: spent });
-    for await (const cap of client.caps()) caps.set(cap.id, cap);
+      caps.set(`agent:${name}`.toLowerCase(), { id: `agent:${name}`, limit: null, used: spent });
+    for await (const cap of client.caps()) caps.set(cap.id.startsWith("agent:") ? cap.id.toLowerCase() : cap.id, cap);
     if (round !== asked || JSON.stringify([...caps]) === JSON.stringify([...shown])) return;
     shown = caps;
     const mayChange = me.role === "administrator";
