@@ -21,6 +21,7 @@ Each node notes in the table the first open view that it sees on a shard's timel
 The forks have a digest of their own. Attesters compare the table's digest, which must match that of 0.4 during an upgrade. So the record needs no format.
 
 A node that has no record cannot tell a voter that was left out from one whose partner has died. The second is the ordinary case, and must go on. That is in the limits.
+We looked again for a rule, and built none. A neighbour that has restarted could refuse to take over until it has heard the shard's host. But one that was paused or cut off during the override has heard it, and an empty disk has no neighbour to ask. So that would add a wait and leave the loss. The only whole rule is to want an override for every lost voter beside a retired site.
 
 ## Branches
 
