@@ -30,3 +30,23 @@ The limit [was reasoned](where-the-time-goes.md#the-limit) to be 50 µs.
 - At 3,000 edits/s a node allocates 18 KB an edit. No caller has over 4.3% of that, and probes and the pool's reports, which do not grow with the rate, have about a fifth.
 - After three minutes at 3,000 edits/s, images were 1.2% of a node, compactions and flushes 3%, and checkpoints 0.7%. A budget of log that was four times smaller made checkpoints 1.4%, and moved nothing else.
   So we left those alone. The older stores of [twelve machines](firm-for-ten-minutes.md) spend more on them, and we did not reproduce that.
+
+## On twelve machines, before rounds
+
+These are four minutes of profiles, taken with 73dbff81 and the budget for work that can wait. A node took 3.42 cores. The µs assume a quarter of 50,000 edits/s.
+
+| work | µs | its largest parts, in % of the node |
+| --- | --- | --- |
+| the loop, without merging | 59 | admitting 5.0, applying 4.1, and about 6 in all for the fixed work of steps |
+| merging | 52 | finding rivals 2.9, finding the place 2.5, inserting 1.7, measuring the base 1.2, excerpts 1.1 |
+| requests | 35 | |
+| watchers | 34 | |
+| the history's index | 14 | |
+| compactions and flushes | 13 | |
+| the scheduler | 13 | |
+| images | 10 | compressing 1.6 |
+| links; commits | 10; 8 | |
+| the collector | 8 | Allocating is another 6.5, spread over all the rows. No caller has over 0.25. |
+| checkpoints; the archive of IDs | 6; 3 | |
+
+So a loop with no fixed work, and free links, commits and scheduling, would save about 47 µs of 274. **Half cannot be had by sharing steps.** Our first guess, that the loop's 54 µs were mostly for its steps, was wrong at this rate.
