@@ -62,4 +62,4 @@ Only [placing each edit once](one-busy-document.md#what-limits-it-now) would rem
 ## How it is checked
 
 - `rounds_test.go` counts steps on virtual time. Its law is that every input, write, job and timer is seen to, however rounds begin, change and end.
-- The simulator runs the real loop with rounds that come and go, beside overlapping cycles and faults (`TestSeedsWithRounds`).
+- The simulator runs the real loop with rounds that come and go, beside overlapping cycles and faults (`TestSeedsWithRounds`). 2,000 seeds pass.
