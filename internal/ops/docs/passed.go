@@ -8,35 +8,13 @@ import (
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
-// fetch turns to the kept words if the site is cut off while it copies the text, also if that happens during the read.
-func (o *Ops) fetch(ctx context.Context, read Read) (Text, error) {
-	if t, ok := o.keeper.give(ctx, read, false); ok {
-		return t, nil
-	}
-	t, err := o.fetchByAnyWay(ctx, read)
-	if err != nil {
-		if t, ok := o.keeper.give(ctx, read, false); ok {
-			return t, nil
-		}
-	}
-	return t, err
-}
-
-// fetchByAnyWay brings a whole text from another site only once, however many read it. After that it asks for what has changed.
+// fetch brings a whole text from another site only once, however many read it. After that it asks for what has changed.
 // Readers share an answer only if its question left after they came.
-func (o *Ops) fetchByAnyWay(ctx context.Context, read Read) (Text, error) {
-	if read != (Read{Doc: read.Doc}) || !o.node.IsPassedOn(ctx, read.Doc) {
+func (o *Ops) fetch(ctx context.Context, read Read) (Text, error) {
+	if !read.isPlain() {
 		return methodRead.Read(ctx, o.node, read.Doc, read)
-	}
-	if came := o.node.Now(); o.node.HasEarlierTexts(read.Doc) && o.keeper.Keeps(ctx, read.Doc) {
-		if t, err := o.keeper.renew(read.Doc, came); err == nil {
-			return t, nil
-		} else if t, ok := o.keeper.give(ctx, read, false); ok {
-			return t, nil
-		}
-	}
-	if o.keeper.isLineTooSlow(read.Doc) {
-		return methodRead.Read(node.AtThisSite(ctx), o.node, read.Doc, read) // A stale text is better than none.
+	} else if read != (Read{Doc: read.Doc}) || !o.node.IsPassedOn(ctx, read.Doc) {
+		return methodRead.Unheld().Read(ctx, o.node, read.Doc, read)
 	}
 	came, last := time.Now(), o.passedTexts.of(read.Doc)
 	select {
@@ -47,9 +25,9 @@ func (o *Ops) fetchByAnyWay(ctx context.Context, read Read) (Text, error) {
 	}
 	if asked := time.Now(); !last.askedAt.After(came) {
 		t, err := newestAfter(ctx, o.node, last.text,
-			func() (Text, error) { return methodRead.Read(ctx, o.node, read.Doc, read) },
+			func() (Text, error) { return methodRead.Unheld().Read(ctx, o.node, read.Doc, read) },
 			func() (changes, error) {
-				return methodChanges.Read(ctx, o.node, read.Doc, changesAfter{read.Doc, last.text.Version})
+				return methodChanges.Unheld().Read(ctx, o.node, read.Doc, changesAfter{read.Doc, last.text.Version})
 			})
 		if err != nil {
 			return Text{}, err
