@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/identity/latest"
 )
 
@@ -18,10 +19,11 @@ type Key struct {
 type Kind uint32
 
 const (
-	OfMatter Kind = iota + 1 // the matter with that ID
-	OfFiling                 // the matter into which the document of that name was refiled
-	OfCap                    // the cap with that ID
-	OfPrices                 // the prices of the model of that name
+	OfMatter  Kind = iota + 1 // the matter with that ID
+	OfFiling                  // the matter into which the document of that name was refiled
+	OfCap                     // the cap with that ID
+	OfPrices                  // the prices of the model of that name
+	OfUpgrade                 // the first date on which agents draw under their names in lower case, in a cluster that once told the cases apart
 )
 
 // Reach gives the documents on which a setting bears, by their own or their filed names.
@@ -42,6 +44,7 @@ type Setting struct {
 	FiledIn string
 	Cap     int64   // or pool.NoLimit
 	Prices  []Price // in order
+	From    pool.Date
 }
 
 // SettingChange is a Setting in its place among the others of its key.
@@ -49,6 +52,9 @@ type SettingChange struct {
 	Setting
 	latest.Change
 	Replaces []uint64
+	// ListsShares says that a restricted matter's Shares are all that it had. Any other that was made before this change is late.
+	ListsShares bool
+	Shares      []uint64
 }
 
 // settings are the matters, the filings, the caps and the prices. A firm may have 100,000 matters, so this keeps only their terms. Titles stay on the disk.
@@ -60,6 +66,7 @@ type settings struct {
 	everOn   *[memberBuckets][]uint32
 	filings  map[string]latest.Values[string]
 	replaced latest.Replaced
+	listedAt map[uint64]uint32 // the depth of the deepest change to list each share
 	spending
 }
 
@@ -69,6 +76,7 @@ type matter struct {
 	id     string
 	values latest.Values[terms]
 	first  [1]latest.Value[terms] // is where values lies, unless changes have raced
+	restrictions
 }
 
 func (s *settings) matter(number uint32) *matter {
@@ -82,8 +90,11 @@ func (t *Table) ApplySetting(c SettingChange) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.settings.apply(c)
-	if c.Kind == OfCap {
+	switch c.Kind {
+	case OfCap:
 		t.bindCap(strings.Clone(c.Name))
+	case OfUpgrade:
+		t.bindCaps(nil)
 	}
 }
 
@@ -100,18 +111,15 @@ func (t *Table) ReplaceSettings(changes iter.Seq2[SettingChange, error]) error {
 	defer t.mu.Unlock()
 	old := t.settings.caps
 	t.settings = next
-	for _, caps := range [...]map[string]latest.Values[int64]{old, next.caps} {
-		for id := range caps {
-			t.bindCap(id)
-		}
-	}
+	t.bindCaps(old)
+	t.bindCaps(next.caps)
 	return nil
 }
 
 func (s *settings) apply(c SettingChange) {
 	if s.replaced == nil {
 		s.numbers, s.order, s.everOn = map[string]uint32{}, new(order), new([memberBuckets][]uint32)
-		s.filings, s.replaced = map[string]latest.Values[string]{}, latest.Replaced{}
+		s.filings, s.replaced, s.listedAt = map[string]latest.Values[string]{}, latest.Replaced{}, map[uint64]uint32{}
 	}
 	switch c.Kind {
 	case OfFiling:
@@ -121,6 +129,10 @@ func (s *settings) apply(c SettingChange) {
 		s.applyToMatter(c)
 	case OfCap, OfPrices:
 		s.spending.apply(c, s.replaced)
+	case OfUpgrade:
+		if !c.Void {
+			s.ignoresCaseFrom = max(s.ignoresCaseFrom, c.From)
+		}
 	}
 }
 
@@ -141,6 +153,7 @@ func (s *settings) applyToMatter(c SettingChange) {
 			*s.everOnWith(who) = append(*s.everOnWith(who), number)
 		}
 	}
+	s.noteRestriction(m, c)
 	m.values = m.values.With(latest.Value[terms]{Change: c.Change, Is: next}, c.Replaces, s.replaced)
 }
 
@@ -164,7 +177,7 @@ func (t *Table) Standing(key Key) latest.Changes {
 	case OfFiling:
 		return t.settings.filings[key.Name].Changes()
 	case OfCap:
-		return t.settings.caps[key.Name].Changes()
+		return t.valuesOfCap(key.Name).Changes()
 	case OfPrices:
 		return t.settings.prices[key.Name].Changes()
 	}
