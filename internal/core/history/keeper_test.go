@@ -12,6 +12,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/chunk"
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/job"
+	"quillmesh.dev/quillmesh/internal/core/spare"
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
@@ -41,7 +42,10 @@ func TestABusyNodeIndexesLessThanAJobOnlyForAQueryAndCatchesUpLater(t *testing.T
 	r.wantEntries(r.list(r.reader(), Query{}), r.made)
 
 	r.editSteadily(60)
-	r.pass(time.Hour)
+	r.pass(keep / 2) // Any longer, and the index would expire with the history.
+	if r.head().version.Vector == r.doc.Version() {
+		t.Fatal("a busy node indexed less than a job unasked")
+	}
 	r.setLoad(document.Working)
 	r.pass(time.Second)
 	if indexed := r.head().version.Vector; indexed != r.doc.Version() {
@@ -68,6 +72,43 @@ func TestAnIndexThatIsFarBehindWaitsForAQuietNodeOrForOneQuery(t *testing.T) {
 		if indexed := r.head().version.Vector; indexed != r.doc.Version() {
 			t.Errorf("%s: the index has %v of %v", name, indexed, r.doc.Version())
 		}
+	}
+}
+
+func TestALongReplayEndsSoonAfterItsLastQuery(t *testing.T) {
+	r := newRig(t, 0)
+	r.setLoad(document.Busy)
+	r.editSteadily(300)
+	r.refill()
+	r.pass(r.keeper.config.Tuning.IdleAfter)
+	r.keeper.Has(r.doc, r.doc.Version())
+	r.pass(0) // A busy node runs only the job that the query waits for.
+	d := r.keeper.get(r.doc.Name())
+	if d.replay.text == nil || d.weight == 0 {
+		t.Fatal("the query began no replay")
+	}
+	lacking := d.lacking()
+	r.setLoad(document.Working)
+	r.pass(r.keeper.config.Tuning.IdleAfter)
+	if d.replay.text != nil || d.weight != 0 || d.lacking() != lacking {
+		t.Errorf("with nobody asking, %d more edits were replayed, and %d bytes are held", lacking-d.lacking(), d.weight)
+	}
+	r.wantEntries(r.list(r.reader(), Query{}), r.made)
+}
+
+func TestAnIndexThatNobodyWaitsForIsMadeWithinTheBudget(t *testing.T) {
+	r := newRig(t, 0)
+	r.node.Budget.Steer(spare.Reading{HasEdits: true})
+	r.editSteadily(120)
+	if r.pass(time.Second); r.head().version.Sum() != 0 {
+		t.Fatalf("%d edits were indexed with no budget", r.head().version.Sum())
+	}
+	r.wantEntries(r.list(r.reader(), Query{}), r.made)
+
+	r.editSteadily(60)
+	r.node.Budget.Steer(spare.Reading{Elapsed: time.Second, Delay: time.Second, HasEdits: true})
+	if r.pass(time.Second); r.head().version.Vector != r.doc.Version() {
+		t.Errorf("a starved node's index has %v of %v", r.head().version.Vector, r.doc.Version())
 	}
 }
 
@@ -134,11 +175,11 @@ func TestAKeeperThatClosesDuringAJobGivesBackTheSpareTime(t *testing.T) {
 	r.editSteadily(20)
 	r.keeper.get(r.doc.Name()).behind = true
 	r.keeper.Advance(r.docs, r.clock, true)
-	if r.node.Spare.Available(document.Quiet, r.clock.Now) {
+	if r.node.Spare.Available(document.Quiet) {
 		t.Fatal("no job has the spare time")
 	}
 	r.keeper.Close()
-	if !r.node.Spare.Available(document.Quiet, r.clock.Now) {
+	if !r.node.Spare.Available(document.Quiet) {
 		t.Error("the other shards would never index again")
 	}
 }

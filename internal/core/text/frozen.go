@@ -38,7 +38,6 @@ type Frozen struct {
 type frozenBlock struct {
 	leaves []*leaf
 	length int
-	sieve  *atomic.Pointer[sieve]
 }
 
 // Freeze shares the document's leaves, which d will copy before it changes them.
@@ -67,7 +66,7 @@ func (d *Doc) FreezeFor(at mesh.Vector) *Frozen {
 		f.leafEnds = make([]atomic.Pointer[[]int32], len(d.blocks))
 	}
 	for i, b := range d.blocks {
-		f.blocks[i] = frozenBlock{b.leaves, lengths.lengthOf(i), b.sieve}
+		f.blocks[i] = frozenBlock{b.leaves, lengths.lengthOf(i)}
 	}
 	return f
 }
@@ -121,14 +120,13 @@ func (l *leaf) all() iter.Seq2[*segment, []byte] {
 	}
 }
 
-func (f *Frozen) leafLength(l *leaf, v *versionSet) (n int) {
+func (f *Frozen) leafLength(l *leaf, v *versionSet) int {
 	if l.touched.allIn(v) {
 		return l.newest
 	}
-	for s, body := range l.all() {
-		n += f.lengthAt(v, l.dots, s, body)
-	}
-	return n
+	var w segmentWalk
+	w.passBefore(&f.metadata, l, v, math.MaxInt)
+	return w.count
 }
 
 // placedLeaf is a leaf, and the range of a version's text that it holds.

@@ -3,6 +3,7 @@ package heavy
 import (
 	"bytes"
 	"context"
+	"math"
 	"runtime"
 	"unicode/utf8"
 
@@ -40,7 +41,8 @@ const (
 type cores struct{ queue *slots.FairQueue }
 
 // Large reads keep to a quarter of the cores, and leave the rest to edits. An old version can take minutes, so those have a quarter of their own.
-var Renderers, Replayers = quarterOfCores(), quarterOfCores()
+// So have the plans of edits, which must not wait behind readers.
+var Renderers, Replayers, planners = quarterOfCores(), quarterOfCores(), quarterOfCores()
 
 func quarterOfCores() cores { return cores{slots.NewFairQueue(max(1, runtime.GOMAXPROCS(0)/4))} }
 
@@ -131,11 +133,14 @@ func PatchesPiece(patches []text.Patch) memory.Piece {
 
 // SheetBytes is about the memory that it takes to go through the sheet of a reading, which v has opened.
 func SheetBytes(r *replica.Reading, v *stored.Version) int {
-	reader, paragraphs := r.Text.Reader(r.At), 1
-	for piece := range reader.Pieces(0, reader.Len()) {
-		paragraphs += bytes.Count(piece.Text, []byte{'\n'})
+	lineFeeds := r.Text.MostLineFeeds(r.At)
+	if read.ParagraphBytes*lineFeeds > r.Text.Weight()/2 { // Only then is the true count worth a pass through the version.
+		lineFeeds = 0
+		for piece := range r.Text.Reader(r.At).Pieces(0, math.MaxInt) {
+			lineFeeds += bytes.Count(piece.Text, []byte{'\n'})
+		}
 	}
-	most := r.Text.Weight() + read.ParagraphBytes*paragraphs
+	most := r.Text.Weight() + read.ParagraphBytes*(lineFeeds+1)
 	if v.IsOfFormat11() { // It is read, built as a sheet, and read again.
 		return 3 * most
 	}
@@ -154,10 +159,19 @@ func BodyPieces(e *text.Edit) []memory.Piece {
 
 // WithStructure counts the memory that some work on a document's structure takes.
 func (h *Work) WithStructure(ctx context.Context, mostBytes int, work func() []memory.Piece) error {
+	return h.withStructureOn(ctx, Renderers, mostBytes, work)
+}
+
+// WithPlan is WithStructure for the plan of an edit.
+func (h *Work) WithPlan(ctx context.Context, mostBytes int, work func() []memory.Piece) error {
+	return h.withStructureOn(ctx, planners, mostBytes, work)
+}
+
+func (h *Work) withStructureOn(ctx context.Context, c cores, mostBytes int, work func() []memory.Piece) error {
 	if largest := h.node.Answers().Largest(); mostBytes > 4*largest || memory.Held(ctx) > largest {
 		return problem.New(problem.TooLarge, "this node lacks the memory to go through this document's structure: split it, reject its longest suggestions, or have the operator raise --memory")
 	}
-	return h.Rendering(ctx, min(mostBytes/16, h.node.Answers().Largest()), mostBytes, work)
+	return h.RenderingOn(ctx, c, min(mostBytes/16, h.node.Answers().Largest()), mostBytes, work)
 }
 
 // PinsPiece counts an edit's pins for as long as it is on its way to the log.
