@@ -26,6 +26,7 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 - [Erasing a document](erasing.md): redacting the log in place, a legal hold that no erasure can beat, and scrubbing the store.
 - [A refill that lost history](whole-history.md): a learner that gave up too soon, and two sites that gave up their logs.
 - [Forks that a site has missed](forks.md): a record that every node sees, and timelines for a replaced voter.
+- [A silent machine beside a rebooted site](silent-machines.md): no timeout is safe, so its shards wait.
 
 ## The text
 
@@ -39,6 +40,7 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 - [Old versions stay on the disk](shelved-versions.md): when memory is short they lie in chunks of the image, and the contract's window is kept.
 - [Conflicts' details on the disk](details-on-disk.md): when memory is short they are only in the cold history. Why that does not help one large document.
 - [The text before its details](early-texts.md): a returning site serves from a third of a large image, and old excerpts stay on the disk. What one busy contract's heap holds.
+  **Partly replaced:** early texts, by [passing requests on](passing-on.md).
 - [What comes back from the disk pushes no text out](stopovers.md): why a crowd of old bases stopped a node, and when the history's index reads versions.
 - [A busy text stays whole while memory is plentiful](busy-texts-stay-whole.md): why CPU rose as texts aged.
 - [Closed days of the pool's draws stay on the disk](closed-days-on-disk.md): a late op reads its day again.
@@ -121,6 +123,7 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
   **Partly replaced:** its own timeouts, by [one failure detector](node-parts.md).
 - [Congestion control](links-congestion.md): Reno, after BBR spoiled the p99 and CUBIC the heals.
 - [Paced copies](paced-copies.md): a return takes only what the line has to spare, in order of need.
+  **Partly replaced:** its window, by [one that follows the rate](copies-follow-the-rate.md).
 - [Packet loss](links-loss.md): a lossy link is braided over many connections, each with one write in flight.
 - [The links stay on TCP](links-on-quic.md): a trial on QUIC, which lost on lossy lines; copies that take only spare room; and a narrow line that widens again.
 - [Starts with a large snapshot](large-starts.md): lanes dialled while it is encoded, and decoding beside the meeting.
@@ -131,6 +134,7 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 - [Recovery without an operator](recovery-without-an-operator.md): retire a dead node at once and a silent site after 15 s; the waits that the model shows to be needed.
 - [Through another site](through-another-site.md): pass requests on while a shard has no host, and change back behind a barrier in time.
 - [Warming in turns](warming-in-turns.md): a shard that has moved loads a few texts at a time, and its history yields to edits.
+  **Partly replaced:** its yielding, by [one budget](one-budget.md).
 - [Half alive](half-alive.md): grade a site or a node by its work, so that a crash loop, a narrow link or a limp is no worse than death.
 - [Placement](node-placement.md): claims in a gossiped table, with the other sites as witnesses.
 - [Recovery](node-recovery.md): why node groups were late after a fault, and the crowd of clients at a starting node.
@@ -142,6 +146,9 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 - [The tail at sixteen](scale-tail.md): watchers' packets, checkpoints all at once, and who takes a dead node's hot shard.
 - [Peak's tail and its CPU](peak-tail.md): rarer collections, what did not help, and how far an edit is from its roofline.
 - [A backup that says it is current restores](backups-that-restore.md): nothing is overwritten, and a restore takes one history.
+- [Every returning site passes its requests on](passing-on.md), and keeps the newest words for a second cut.
+- [A copy's window follows the best recent rate](copies-follow-the-rate.md), since a line's delay wanders.
+- [One budget for all work that can wait](one-budget.md), steered by the run queue.
 
 ## What clients meet
 
@@ -154,6 +161,7 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
   **Partly replaced:** the shared copy, by [searching in place](search-in-place.md).
 - [The Day load, and searching the text where it lies](search-in-place.md): a filter for each leaf, built by readers, that also holds at old versions.
 - [Sieves](sieves.md): a block's filters side by side; a third off a search in the benchmark, and little off a node.
+  **Removed:** [they did not pay](what-did-not-pay.md).
 - [Quotes, spaces and line ends that look alike](alike-forms.md): searching and quoting across their forms, and a replacement that keeps them.
 - [Hidden documents](api-hidden-documents.md): named versions and revocations are ordinary documents.
   **Partly replaced:** revocations as a document, by [a set at every node](revocations.md); the zip as the way to upgrade, by [full backups](backups.md).
@@ -188,6 +196,7 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 - [A busy or slow cluster comes to rest](settling.md): moves in rounds that grow rarer, and limits that stretch while all are slow.
 - [One writer for the watchers](one-writer.md): the feed writes for those who keep up, below TLS and without waiting; a pause of 4 ms.
 - [A busy node's feeds go in rounds](rounds.md): one goroutine for 256 small feeds, where each woke three times for an event.
+  **Removed:** [they gained about 4%](cost-of-the-edge.md).
 - [Overload with retries](overload-with-retries.md): refusals took the cores, and a flood passed for a stall.
 - [Send while syncing](speed-parallel-send.md): the two disks work in parallel.
 - [The beat](speed-beat.md): what no acknowledgement waits for is gathered for a few ms.
@@ -214,6 +223,9 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
   **Partly replaced:** the ration of heavy edits, by [merging in jobs](documents-apart.md).
 - [The collapse at Hot](hot-collapse.md): a client port that filled up, a sweep that tipped the balance, and retries that made each edit dearer.
 - [A flood is slowed](flood-rate-limit.md): a rate limit from the memory that the last two minutes need, in place of a stall.
+- [A busy loop works in rounds](loop-rounds.md): less CPU and a shorter tail, for a longer median.
+- [What requests and watchers cost](cost-of-the-edge.md), and why they are no cheaper.
+- [What did not pay](what-did-not-pay.md): the index's lanes and the sieves are gone, and shelved excerpts stay.
 
 ## How we know
 

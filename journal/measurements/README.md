@@ -97,3 +97,5 @@ Each is a record of one build. The fixes that it led to stand, but its figures a
 
 - [The independent checks of 0.5](checks-of-0.5.md): what each tried and found, what held, its leads, and the steps for each open find.
 - [Peak on the real contract](real-contract.md): the first runs on a quiet machine, and where a node's time goes.
+- [Where an edit's CPU goes](an-edits-cpu.md), beside the limit.
+- [A lost machine among twelve](a-lost-machine.md), at 50,000 edits/s.

@@ -15,6 +15,7 @@ The [known issues](../../../docs/known-issues/README.md) list what is open. [The
 - [no-leaps](no-leaps.md): A machine that an earlier build left could enter a history that had forgotten it.
 - [design-3](design-3.md): An error passed for "no ID was given up".
 - [design-4](design-4.md): A failed save of the table was not tried again.
+- [slow-boot-1](slow-boot-1.md): A slow boot beside an old disk lost acknowledged edits.
 
 ## Backups and restores
 
@@ -30,6 +31,7 @@ The [known issues](../../../docs/known-issues/README.md) list what is open. [The
 - [zip-refusals](zip-refusals.md): A refused restore left its administrator on teams, and large named versions broke a zip off.
 - [zip-two-matters](zip-two-matters.md): A document that was in two matters came back from a zip in one.
 - [zip-without-ledgers](zip-without-ledgers.md): A zip that the role `backup` took had empty ledgers.
+- [zip-filing](zip-filing.md): A zip's restore showed a refiled document's name outside its matter.
 
 ## Rights, caps, bills, search and clients
 
@@ -53,6 +55,7 @@ The [known issues](../../../docs/known-issues/README.md) list what is open. [The
 - [CORE-5](CORE-5.md): A final bill changed.
 - [TCORE-4](TCORE-4.md): A revoked administrator's changes took effect after the heal.
 - [outside-4](outside-4.md): A call was billed at a rate that was not its own.
+- [TCORE-3](TCORE-3.md): A share appeared after a restriction had shut its maker out.
 
 ## What is signed
 
@@ -71,6 +74,14 @@ The [known issues](../../../docs/known-issues/README.md) list what is open. [The
 - [TC-9](TC-9.md): Their swap of columns crossed our new row.
 - [TC-10](TC-10.md): A restore's preview showed no notes.
 - [TC-11](TC-11.md): A note stayed behind when its sentence moved.
+- [DEAL-14](DEAL-14.md): A moved clause took its section's end along.
+- [DEAL-16](DEAL-16.md): Plain reads gave a reference's old number.
+- [control-tag](control-tag.md): A control's tag went out from our own draft.
+- [last-row-1](last-row-1.md): A row that was written behind a table became paragraphs.
+- [late-row-1](late-row-1.md): A row that was added under their pending swap of columns kept the old order.
+- [old-conflict](old-conflict.md): An old version was signed or restored with its rival wordings run together.
+- [raised-1](raised-1.md): A power was signed as a plain figure.
+- [retyped-moves](retyped-moves.md): A revert garbled a clause that had been moved as plain words.
 
 ## Raced formatting, and the cost of a real contract
 
@@ -79,6 +90,19 @@ The [known issues](../../../docs/known-issues/README.md) list what is open. [The
 - [DESIGN-2](DESIGN-2.md): A panic in the check of raced formatting ended all its races as clean.
 - [raced-look](raced-look.md): Raced formatting that was lost and not listed.
 - [all-pins-for-one-object](all-pins-for-one-object.md): A rewrite beside a note read all the document's pins.
+- [raced-style](raced-style.md): A paragraph's new property was lost to a raced cut and a plain paste.
+- [reformat-refusals](reformat-refusals.md): Formatting the whole contract got others refused, and numbering it was never answered.
+- [busy-restore](busy-restore.md): A large restore or revert got 503 for minutes on a busy node.
+
+## At the limits
+
+- [busy-takeover-1](busy-takeover-1.md): A lost machine overloads its neighbours.
+- [handshakes-at-a-takeover](handshakes-at-a-takeover.md): Edits waited for handshakes when a machine was lost.
+- [OUTAGE-1](OUTAGE-1.md): A site that kept running waited for the whole image.
+- [OUTAGE-2](OUTAGE-2.md): A wandering delay slowed copies to 0.15 MB/s.
+- [endless-replay](endless-replay.md): One read of history held up to 190 MB for a quarter of an hour.
+- [DESIGN-1](DESIGN-1.md): One unreadable chunk ended the process.
+- [paused-shards](paused-shards.md): A shard unloaded other shards' texts in the middle of their steps.
 
 ## The page
 
@@ -86,6 +110,7 @@ The [known issues](../../../docs/known-issues/README.md) list what is open. [The
 - [screens-8-9](screens-8-9.md): A key or a choice did what nobody meant.
 - [screens-10-to-19](screens-10-to-19.md): Settings that undid a colleague's, and lists that were old or short.
 - [screens-14](screens-14.md): A table that came back was taken for plain text.
+- [first-composition](first-composition.md): A composition that began in a page's first moments was not saved until it ended.
 
 ## Open finds of the earlier checks
 
@@ -94,12 +119,9 @@ These come from the checks of 51d006aa, and were not run again unless they have 
 | known issue | steps | cause, and a possible fix |
 | --- | --- | --- |
 | `STUCK-5` | It has a marked test. Retire b. Cut a off, bring b back, and override a while it runs. Edit at b and c. Stop b, start c on an empty disk, and mend a's links. | No node that is heard has [the record of the override](stuck-5.md), so it looks like the ordinary loss of a voter. |
-| `DESIGN-1` | It has a marked test. It first showed with a text of 18 MB, shelved excerpts, a sweep, deleted chunks and then an image. | `onCores` in `core/text/column.go` starts goroutines that `Contain` does not cover. Carry the panic to the caller, as `workers.go` does. |
 | `drill-real` | Leave `[backup]` in a drill's cluster file while the original is down, and erase a document there. | `awaitOriginal` in `node/backup/drill.go`. A restored or copied disk could ship nothing until a command says that it is the real one. |
 | `CORE-2` | Give b's disk 1.0 to 1.2 s a write. Raise an agent's cap, and have it edit at a and c. | A changed cap needs a complete round (`core/pool/granter.go`), and each view change begins a new one. Keep the slow site out meanwhile, and keep the figures of unchanged shards. |
 | `CORE-4` | Kill and start a's node every 1.5 s, while a capped agent edits at b and c. | The granter is the first member of shard 0's view, so each return takes the role back. Leave the role where it is. |
-| `OUTAGE-1` | Cut a site off for 18 s at Peak, and heal it on a line of 5 MB/s. | `Set.AwaitsCopy` in `core/document/gap.go` is false while an old text is there, so nothing is passed on. Passing all requests on, in 13 lines, gave edits in 1.3 s, but gives 503 if the site is cut off again. |
-| `OUTAGE-2` | It has a marked test. On real nodes, the same, with a delay that is drawn anew every 100 ms from a spread of 30 ms. | `congestion.Window` takes the least round trip ever for its base, and ends at `minSize`. Tolerating the jitter made queues of 850 ms. Untried: cut only if sending less has helped. |
 | `SPECS-5` | Open seven documents in Chromium behind `deploy/nginx.conf`. | With HTTP/2 on, eight tabs opened and saved within a second. |
 | `SPECS-6` | Behind it, restart both nodes of a site within 10 s. | nginx's defaults for `max_fails` and `fail_timeout`. |
 | `SPECS-7` | Behind it, search, and read `access.log`. | The words are in the query. A search in a body would mend it for all balancers. |
@@ -110,14 +132,12 @@ These come from the checks of 51d006aa, and were not run again unless they have 
 | `FIRM-8` | Take a cursor with `matter=`. Edit a document of that matter, and refile it. | `filterOf` in `ops/follow/filter.go` goes by the matter at the time of reading. |
 | `typed-first` | In the page's model of retyping, 16 of 156 such races. | `web/src/sync/margin.ts`. Widen the conflict, or say `cut`. |
 | `symbol-letter` | It has a marked test. | `writing/symbols.go` in `formats/docx`. Record symbols by position. |
-| `busy-restore` | At 256 MB under load, restore across 50,000 edits, or revert. | The plan is made anew for each retry, and `WithHistory` keeps its slot while it waits for the index. |
 
 **Leads that have no known issue,** since nobody has shown them on this build.
 
 - A sound judge can miss two slow sites whose gaps coincide (`core/health`).
 - A stall just after a burst refused 41% of the edits, and one document may stall beyond its ceiling (`node/admission`).
 - One plain contract at 2,000 edits a second, with reviewers and a site's return, once took nodes of 256 MB to 386 MB.
-- One read of history after a flood cost 80 to 190 MB for a quarter of an hour, since `kept.askedAt` never expires.
 - A blank node gives a final 409 where 503 is due (`node/policy/offer.go`). A damaged chunk gives one 500 for the list of conflicts.
 - Five of 3,100 drawn chains with a disk that an override had left out lost an answer or stopped a site. Their seeds were not kept.
 - Whoever can write to the backups' store can forge a run, since pieces are not signed.
