@@ -47,6 +47,11 @@ func (r *run) setPace(p pace) {
 			s.light.sender.warm(8)
 		}
 	}
+	for _, s := range r.sites {
+		for _, l := range s.senders {
+			go s.lookout.IsReady(l.url) // This opens the connection for questions, whose handshake would otherwise queue behind a rush.
+		}
+	}
 	r.pace.Store(&p)
 }
 
