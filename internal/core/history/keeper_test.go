@@ -42,7 +42,10 @@ func TestABusyNodeIndexesLessThanAJobOnlyForAQueryAndCatchesUpLater(t *testing.T
 	r.wantEntries(r.list(r.reader(), Query{}), r.made)
 
 	r.editSteadily(60)
-	r.pass(time.Hour)
+	r.pass(keep / 2) // Any longer, and the index would expire with the history.
+	if r.head().version.Vector == r.doc.Version() {
+		t.Fatal("a busy node indexed less than a job unasked")
+	}
 	r.setLoad(document.Working)
 	r.pass(time.Second)
 	if indexed := r.head().version.Vector; indexed != r.doc.Version() {
@@ -70,6 +73,27 @@ func TestAnIndexThatIsFarBehindWaitsForAQuietNodeOrForOneQuery(t *testing.T) {
 			t.Errorf("%s: the index has %v of %v", name, indexed, r.doc.Version())
 		}
 	}
+}
+
+func TestALongReplayEndsSoonAfterItsLastQuery(t *testing.T) {
+	r := newRig(t, 0)
+	r.setLoad(document.Busy)
+	r.editSteadily(300)
+	r.refill()
+	r.pass(r.keeper.config.Tuning.IdleAfter)
+	r.keeper.Has(r.doc, r.doc.Version())
+	r.pass(0) // A busy node runs only the job that the query waits for.
+	d := r.keeper.get(r.doc.Name())
+	if d.replay.text == nil || d.weight == 0 {
+		t.Fatal("the query began no replay")
+	}
+	lacking := d.lacking()
+	r.setLoad(document.Working)
+	r.pass(r.keeper.config.Tuning.IdleAfter)
+	if d.replay.text != nil || d.weight != 0 || d.lacking() != lacking {
+		t.Errorf("with nobody asking, %d more edits were replayed, and %d bytes are held", lacking-d.lacking(), d.weight)
+	}
+	r.wantEntries(r.list(r.reader(), Query{}), r.made)
 }
 
 func TestAnIndexThatNobodyWaitsForIsMadeWithinTheBudget(t *testing.T) {
