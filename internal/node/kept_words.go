@@ -124,11 +124,11 @@ func (n *Runtime) owe(s subject, came mesh.Instant) {
 	n.eachReadTime(s, func(_ mesh.Shard, _ string, m *readTime) { m.owe(came) })
 }
 
-// outdateEarlier has this node's replica give no text that lacks a client's own change.
+// outdateEarlier has this node's replica give no text that lacks a client's own change, or what a search or a list has shown.
 func (n *Runtime) outdateEarlier(ctx context.Context, a answered) {
 	for _, doc := range a.Docs {
-		if a.Changed && n.HasEarlierTexts(doc) {
-			_, _ = n.Ask(context.WithoutCancel(ctx), mesh.ShardOf(doc), &service.Superseded{Doc: doc, Changed: true}) // It is refused if there is no such text.
+		if a.Outdates && n.HasEarlierTexts(doc) {
+			_, _ = n.Ask(context.WithoutCancel(ctx), mesh.ShardOf(doc), &service.Superseded{Doc: doc, Outdated: true}) // It is refused if there is no such text.
 		}
 	}
 }

@@ -173,3 +173,21 @@ func TestAHealedSiteHasTheTextBeforeItsCopyAndKeepsItIfItIsCutOffAgain(t *testin
 		t.Error("it had its own copy, so this shows nothing")
 	}
 }
+
+// Promise 3.
+func TestASearchAtAHealedSiteNeverGoesBack(t *testing.T) {
+	labtest.Stage(t, "a search before the copy has come", func() bool {
+		r := startReturning(t)
+		defer r.Nodes.Kill()
+		search := func() labtest.Reply { return r.Once(r.healed, "", "GET /v1/docs/deed/search?q=days", "") }
+		r.Heal()
+		r.Eventually("a search of the newest text", func() bool { return search().Version == r.version })
+		r.cutOff()
+		for due := time.Now().Add(3 * time.Second); time.Now().Before(due); time.Sleep(20 * time.Millisecond) {
+			if got := search(); got.Status == http.StatusOK && got.Version != r.version {
+				t.Fatalf("a later search got %v", got)
+			}
+		}
+		return !r.hasOwnCopy()
+	})
+}

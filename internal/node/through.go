@@ -43,14 +43,17 @@ func (n *Runtime) isUp(c *directory.Peer) bool {
 	return c != nil && c.Up(n.clock.Now()) && n.links.Reachable(c.ID)
 }
 
-// passOn asks the other sites in turn, until one has not turned the question away.
+// passOn asks the other sites in turn, until one has not turned the question away. A read also goes on from a site that has fallen silent.
 func (m Method[Q, A]) passOn(ctx context.Context, n *Runtime, shard mesh.Shard, s subject, question Q) (answer A, err error) {
+	var failure error = ErrNotHosted
 	for _, site := range n.otherSites(ctx, s.Shards) {
-		if answer, err = m.passTo(ctx, n, n.HostAt(site, shard), s, question); !Left(err) {
+		if answer, err = m.passTo(ctx, n, n.HostAt(site, shard), s, question); m.changesNothing && err == rpc.ErrUnreachable {
+			failure = err
+		} else if !Left(err) {
 			return answer, err
 		}
 	}
-	return answer, ErrNotHosted
+	return answer, failure
 }
 
 func (m Method[Q, A]) passTo(ctx context.Context, n *Runtime, c *directory.Peer, s subject, question Q) (answer A, err error) {
@@ -93,7 +96,7 @@ func (m Method[Q, A]) passTo(ctx context.Context, n *Runtime, c *directory.Peer,
 	case !m.toKeep:
 		n.owe(s, came)
 	}
-	n.setReadTimeAtSite(ctx, answered{s, reached, err == nil && !m.changesNothing})
+	n.setReadTimeAtSite(ctx, answered{s, reached, err == nil && !m.isUnheld && !m.toKeep})
 	return answer, err
 }
 
@@ -107,7 +110,7 @@ func (n *Runtime) setReadTimeAtSite(ctx context.Context, a answered) {
 		if c == nil || c.Late() || c.Ended() {
 			return struct{}{}, nil
 		}
-		return methodSetReadTime.At(ctx, n, c, answered{subject{hosted, a.Docs}, a.Reaches, a.Changed})
+		return methodSetReadTime.At(ctx, n, c, answered{subject{hosted, a.Docs}, a.Reaches, a.Outdates})
 	})
 }
 

@@ -22,11 +22,12 @@ So one piece of borrowing remains, in another form: `node/kept_words.go`, `ops/d
 
 - Plain reads are answered from the words. Any other answer waits for them for up to 0.6 s, and is dropped as lost if the cut comes first.
 - A watcher's pulls bind nothing, so a site that only had watchers still gives its earlier text.
-- Searches and lists may have the earlier text too, until a change has been passed on. From then on the text would lack a client's own edit, and is let go.
+- Searches and lists may have the earlier text too, until a change, a search or a list has been passed on. From then on the text would be a step back, and is let go.
 - A started site keeps no words. At a takeover that would fetch thousands of texts twice.
 
 ## Wrong guesses
 
+- **We let the earlier text go only after a change.** An independent check then saw a search go back to the text from before the outage, with no second cut: the site that had answered was paused, and the third was never asked. A read now goes on to the third site.
 - **We held every answer back, reads too.** An answer that has waited 0.6 s is stale, so it was asked for again: a fresh read took 3.4 s and the text 4.3. With reads answered from the words they took 2.6.
 - **We left calls that could not be passed on to wait for the copy.** An edit that came just before a second heal then took 4 s, and reads just after a second cut took 3. Such an edit is now refused at once, and such a read gets the earlier text at once.
 - **A retry that the cut-off replica recognised** named its newest version, which no text there had, and so ended all stale reads. It now gets 503.

@@ -14,7 +14,7 @@ func (s *Set) IsSuperseded(d *Document) bool {
 
 func (s *Set) hasEarlier(d *Document) bool { return d.earlier != nil || s.stored[d.name] != nil }
 
-// OutdateEarlier lets go of a superseded text, because a client of this site has had a change acknowledged that the text lacks. The document stays superseded.
+// OutdateEarlier lets go of a superseded text, because a client of this site has been given an answer that the text lacks. The document stays superseded.
 func (s *Set) OutdateEarlier(d *Document) {
 	s.dropEarlier(d)
 	s.forgetStored(d.name)

@@ -19,8 +19,8 @@ type Superseded struct {
 	After string // as for a Read
 	// Barred says that the words must also include all that a Barrier has asked for.
 	Barred bool
-	// Changed says that another site has made a change for a client of this site. No read may then be given the earlier text.
-	Changed bool
+	// Outdated says that another site has made a change, or a search or a list, for a client of this site. No read may then be given the earlier text.
+	Outdated bool
 }
 
 var ErrNotKept = problem.New(problem.Behind, "this site must answer from its own copy: try again, or at another site")
@@ -39,7 +39,7 @@ func (q *Superseded) try(s *Service, c *call) *problem.Error {
 	if q.Kept != "" && (!kept.Includes(after.Join(d.Shown())) || q.Barred && !kept.Includes(d.ShownElsewhere())) {
 		return s.refuse(c, ErrNotKept)
 	}
-	if q.Changed {
+	if q.Outdated {
 		s.state.Docs.OutdateEarlier(d)
 	}
 	return s.answer(c, Answer{})

@@ -85,7 +85,7 @@ func TestNoReadIsGivenAnEarlierTextThatLacksAClientsOwnChange(t *testing.T) {
 	if a := r.ask(&Read{Doc: "lease"}); a.Err != nil {
 		t.Fatal(a.Err)
 	}
-	r.ask(&Superseded{Doc: "lease", Changed: true})
+	r.ask(&Superseded{Doc: "lease", Outdated: true})
 	for range 2 {
 		if a := r.ask(&Read{Doc: "lease"}); a.Err == nil {
 			t.Errorf("a read got %q", textOf(a))

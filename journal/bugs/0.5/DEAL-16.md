@@ -10,4 +10,4 @@ Status: fixed. Found by an independent check.
 
 **Test.** `TestEveryReadTellsWhatFlatTextDoesNotShow`.
 
-**Cost.** Each of those calls also reads the structure, which goes through the whole document in a slot for large reads. A search does so for each match, unless the document is plain text. The routes `GET /v1/docs/{doc}` and `/search` are as they were, and a named version keeps only its stored words.
+**Cost.** Each of those calls also reads the structure, which goes through the whole document in a slot for large reads. A search does so for each of its first five matches, unless the document is plain text. Under Peak on a crowded machine that read took 7 to 28 ms, beside 0.7 for a plain read and 17 for a search. The routes `GET /v1/docs/{doc}` and `/search` are as they were, and a named version keeps only its stored words.
