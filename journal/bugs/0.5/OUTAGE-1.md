@@ -20,3 +20,14 @@ The simulator's reads are plain again, since every text can list its conflicts.
 - A started site's own copy comes about 3 s later at 5 MB/s, without early texts.
 
 **Not fixed.** `K30` needs a field in the snapshot and a model, as [its entry](../0.3.1/K30.md) says. The site's own copy is still late (`stalls-4`).
+
+## What an independent check found in the fix
+
+| find | now |
+| --- | --- |
+| After a second cut, searches and lists lacked an edit that the site had acknowledged. | Fixed: the earlier text is let go. |
+| They did so with no second cut, if the site that had answered was paused or killed. | Fixed likewise, and a read goes on to the third site. `TestASearchAtAHealedSiteNeverGoesBack`. |
+| At Peak on 2 MB/s, 7 of 10 second cuts left 503, where 0.4 gave a stale text. | Open, in `known-32`. We kept the fix: the old wait came with every return, and this needs a second cut within seconds. |
+| After a cut of under 15 s with 20 MB of edits, the first edit took 19 s at 1.2 MB/s. | Open, as `short-cut-backlog`. 0.4 took 21 s. |
+
+It also read the tests. The wait for kept words has no test against a read's patience, as borrowing had. The healed site's test cuts only after a prompt edit, and so avoids the third find.
