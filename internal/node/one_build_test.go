@@ -12,8 +12,8 @@ import (
 func TestOnlyOneBuildOfAViewWorksOutAnEditsPatches(t *testing.T) {
 	earlier := labtest.PlantAll(t,
 		labtest.Change{File: "../cmd/quillmesh/version.go", From: `var release = "`, To: `var release = "0.0-`},
-		labtest.Change{File: "ops/past/restore.go", From: "if len(edit.Patches) == 0 {",
-			To: `edit.Patches = append([]docs.Patch{}, edit.Patches...); edit.Patches[0].Insert = "other " + edit.Patches[0].Insert; if len(edit.Patches) == 0 {`},
+		labtest.Change{File: "ops/past/restore.go", From: "return o.planRestore(ctx, r, edit) })",
+			To: `return o.planRestore(ctx, r, edit) }); edit.Patches[0].Insert = "other " + edit.Patches[0].Insert`},
 		// As a node that is stopping does, it loses every other answer about one document.
 		labtest.Change{File: "ops/past/restore.go", From: "ack, err := o.makeRestore(ctx, r)",
 			To: `ack, err := o.makeRestore(ctx, r); if loses = !loses && r.Doc == "lost-answer"; loses { return ack, context.Canceled }`},
