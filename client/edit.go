@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"net/http"
+	"net/url"
 	"strconv"
 	"strings"
 
@@ -54,9 +55,13 @@ type Ack struct {
 
 // Create makes an empty document unless it exists, and returns a version of it.
 func (c *Client) Create(ctx context.Context, doc string) (version string, err error) {
+	return c.create(ctx, doc, nil)
+}
+
+func (c *Client) create(ctx context.Context, doc string, query url.Values) (version string, err error) {
 	var answer struct{ Version string }
 	err = c.retry(ctx, func(node string) error {
-		return c.callAt(ctx, node, request{method: http.MethodPut, path: docPath(doc)}, &answer)
+		return c.callAt(ctx, node, request{method: http.MethodPut, path: docPath(doc), query: query}, &answer)
 	})
 	if err == nil { // With the version noted, a site that has the document can be read even when it is cut off.
 		c.wrote(doc, "", answer.Version)

@@ -115,6 +115,11 @@ func (c *Client) FileAhead(ctx context.Context, doc, matter string) (waiting []s
 	return c.IfMatch(NeverSet).changePolicy(ctx, docPath(doc)+"/matter", rest.FilingRequest{Matter: matter, Ahead: true})
 }
 
+// CreateIn is Create for a name that has been filed ahead. It creates nothing unless the name is filed in that matter.
+func (c *Client) CreateIn(ctx context.Context, doc, matter string) (version string, err error) {
+	return c.create(ctx, doc, url.Values{"matter": {matter}})
+}
+
 func (v Conditional) changePolicy(ctx context.Context, path string, body any) (waiting []string, err error) {
 	var answer rest.WaitingAnswer
 	err = v.client.call(ctx, fenced(request{method: http.MethodPut, path: path, body: body}, v.etag), &answer)

@@ -393,7 +393,7 @@ type FilingAnswer struct {
 
 type FilingRequest struct {
 	Matter string `json:"matter"`
-	Ahead  bool   `json:"ahead,omitzero"` // the document need not exist yet, so that its name is never seen outside the matter
+	Ahead  bool   `json:"ahead,omitzero"` // the document need not exist yet, so that its name is never seen outside the matter; whoever creates it must then name the matter
 }
 
 type FindAnswer struct {

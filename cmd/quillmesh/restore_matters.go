@@ -118,18 +118,22 @@ func (r *matterRestorer) setAll(ctx context.Context, wanted func(client.Matter) 
 
 // create files a document first, so that nobody outside its matter ever sees its name.
 func (r *matterRestorer) create(ctx context.Context, doc string) error {
-	var err error
-	matters, wasFiled := r.filings[doc], false
+	matters := r.filings[doc]
 	if len(matters) > 1 {
-		err = r.checkChosen(ctx, doc)
-	} else if len(matters) == 1 {
-		_, err = r.client.FileAhead(ctx, doc, matters[0])
-		wasFiled = client.Code(err) == client.Changed
+		if err := r.checkChosen(ctx, doc); err != nil {
+			return err
+		}
 	}
+	if len(matters) != 1 {
+		_, err := r.client.Create(ctx, doc)
+		return err
+	}
+	_, err := r.client.FileAhead(ctx, doc, matters[0])
+	wasFiled := client.Code(err) == client.Changed
 	if err != nil && !wasFiled {
 		return err
 	}
-	if _, err = r.client.Create(ctx, doc); err != nil || !wasFiled {
+	if _, err = r.client.CreateIn(ctx, doc, matters[0]); err != nil || !wasFiled {
 		return err
 	}
 	now, _, err := r.client.Filing(ctx, doc)

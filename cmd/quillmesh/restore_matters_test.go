@@ -76,3 +76,32 @@ func TestARestoreShowsNoRefiledNameOutsideItsMatter(test *testing.T) {
 		test.Errorf("an outsider lists %s", list.Body)
 	}
 }
+
+// A restore that stops may leave a name filed ahead, which somebody later takes for a document of the matter in that name.
+func TestANameThatWasFiledAheadIsCreatedOnlyWhereItsCreatorExpects(test *testing.T) {
+	test.Parallel()
+	t := newSecureTerminal(test, test.TempDir())
+	ann := t.Credential("ann", auth.Editor)
+	ask := func(status int, credential, request, body, says string) {
+		test.Helper()
+		answer := t.Do(t.Nodes[0], credential, request, body)
+		if t.Want(status, answer); !strings.Contains(answer.Body, says) {
+			test.Errorf("%s does not say %q: %s", request, says, answer.Body)
+		}
+	}
+	ask(200, t.Admin, "PUT /v1/matters/misc", `{"title":"Open to all"}`, "")
+	ask(200, t.Admin, "PUT /v1/matters/acme", `{"restricted":true,"team":[{"name":"ann","role":"editor"}]}`, "")
+	for _, doc := range []string{"acme.offer", "acme.reply"} {
+		ask(200, t.Admin, "PUT /v1/docs/"+doc+"/matter", `{"matter":"misc","ahead":true}`, "")
+		ask(404, ann, "PUT /v1/docs/"+doc, "", "filed in the matter misc")
+		ask(404, ann, "PUT /v1/docs/"+doc+"?matter=acme", "", "filed in the matter misc")
+		ask(404, t.Admin, "GET /v1/docs/"+doc+"/matter", "", "filed in the matter misc")
+	}
+	ask(400, ann, "PUT /v1/docs/unfiled?matter=acme", "", "not filed in that matter")
+
+	ask(200, t.Admin, "PUT /v1/docs/acme.offer/matter", `{"matter":"acme","ahead":true}`, "")
+	ask(201, ann, "PUT /v1/docs/acme.offer", "", "")
+	ask(403, t.Credential("eve", auth.Reader), "GET /v1/docs/acme.offer", "", "")
+	ask(201, ann, "PUT /v1/docs/acme.reply?matter=misc", "", "")
+	ask(200, ann, "PUT /v1/docs/acme.reply", "", "")
+}

@@ -177,7 +177,12 @@ type createAnswer struct {
 	Version string `json:"version"`
 }
 
+var createParameters = []parameter{{"matter", "string", "the matter in which the name has been filed ahead; no document is created in any other than this or, without it, the one in its name"}}
+
 func (s *server) create(c *call) error {
+	if err := s.checkCreatorsMatter(c); err != nil {
+		return err
+	}
 	created, err := docs.CreateOp.Do(&c.req, c.doc)
 	if err != nil {
 		return err

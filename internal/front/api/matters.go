@@ -234,7 +234,7 @@ func (c *call) replyWaiting(outcome admin.PolicyOutcome) error {
 
 type filingRequest struct {
 	Matter string `json:"matter"`
-	Ahead  bool   `json:"ahead,omitzero" jsonschema:"the document need not exist yet, so that its name is never seen outside the matter"`
+	Ahead  bool   `json:"ahead,omitzero" jsonschema:"the document need not exist yet, so that its name is never seen outside the matter; whoever creates it must then name the matter"`
 }
 
 type filingAnswer struct {
@@ -249,8 +249,32 @@ func (c *call) checkExists() error {
 	return err
 }
 
+// checkCreatorsMatter keeps a new document out of a matter that its creator does not expect, as when its name has been filed ahead.
+func (s *server) checkCreatorsMatter(c *call) error {
+	q := c.query()
+	expected := cmp.Or(q.Get("matter"), access.MatterInName(c.doc))
+	if q.err != nil || slices.Contains(s.policy.Access().MattersOf(c.doc), expected) {
+		return q.err
+	}
+	err := s.checkExistsOrSayWhereFiled(c)
+	if problem.Has(err, problem.NoSuchDocument) && s.policy.Access().RefiledIn(c.doc) == "" {
+		return problem.New(problem.BadRequest, `this name is not filed in that matter, so nothing was created: have an administrator file it there with "ahead": true`)
+	}
+	return err
+}
+
+// checkExistsOrSayWhereFiled cannot tell a name that was filed ahead from that of a refiled document that has been erased.
+func (s *server) checkExistsOrSayWhereFiled(c *call) error {
+	err := c.checkExists()
+	if matter := s.policy.Access().RefiledIn(c.doc); matter != "" && problem.Has(err, problem.NoSuchDocument) {
+		return problem.New(problem.NoSuchDocument, "there is no such document, but its name is filed in the matter %s: unless it has been erased, "+
+			`create it there with PUT and ?matter=%[1]s, or have an administrator file it elsewhere with "ahead": true`, matter)
+	}
+	return err
+}
+
 func (s *server) filing(c *call) error {
-	if err := c.checkExists(); err != nil {
+	if err := s.checkExistsOrSayWhereFiled(c); err != nil {
 		return err
 	}
 	// The version is read first, so that it is never newer than the answer.
@@ -267,13 +291,16 @@ func (s *server) refile(c *call) error {
 	if err := cmp.Or(checkMatterID(request.Matter), s.requireMatters()); err != nil {
 		return err
 	}
-	if err := c.checkExists(); err != nil && !(request.Ahead && problem.Has(err, problem.NoSuchDocument)) {
-		return err
+	missing := c.checkExists()
+	if missing != nil && !(request.Ahead && problem.Has(missing, problem.NoSuchDocument)) {
+		return missing
 	}
 	if _, err := s.findMatter(c, request.Matter); err != nil {
 		return err
 	}
-	c.detail = "into " + request.Matter
+	if c.detail = "into " + request.Matter; missing != nil {
+		c.detail += ", ahead of its creation"
+	}
 	setting := access.Setting{Key: access.Key{Kind: access.OfFiling, Name: c.doc}, FiledIn: request.Matter}
 	outcome, err := c.changePolicySetting(policy.Request{Setting: &setting})
 	if err == nil {

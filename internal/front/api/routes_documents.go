@@ -3,7 +3,7 @@ package api
 func (s *server) documentRoutes() []route {
 	return []route{
 		{"GET /v1/docs", toRead, unaudited, bySite, s.list, "listDocuments", "List or search documents, in pages", documentsParameters, nil, listAnswer{}},
-		{"PUT /v1/docs/{doc}", toCreate, "create", bySite, s.create, "createDocument", "Create an empty document, unless it exists", nil, nil, createAnswer{}},
+		{"PUT /v1/docs/{doc}", toCreate, "create", bySite, s.create, "createDocument", "Create an empty document, unless it exists", createParameters, nil, createAnswer{}},
 		{"GET /v1/docs/{doc}", toRead, opens, byAnswer, s.read, "read", "Read a document, or a range of it", textParameters, nil, readAnswer{}},
 		{"GET /v1/docs/{doc}/title", toRead, unaudited, byAnswer, s.title, "title", "Show a document's title, and when it last changed", titleParameters, nil, describedAnswer{}},
 		{"PUT /v1/docs/{doc}/title", toImport, "set_title", unmarked, s.setTitle, "setTitle", "Give a document a title", fenceParameters, titleRequest{}, titleAnswer{}},

@@ -8,6 +8,8 @@ Status: fixed. Found by an independent check, by reading.
 
 **Fix.** The restore files the name first, with `"ahead": true`. Without that field a missing document still gets 404, so a misspelt name is never taken for filed.
 
-**Test.** `TestARestoreShowsNoRefiledNameOutsideItsMatter`.
+**The fix's own bug.** An independent check filed `acme.offer` ahead into an open matter, and never created it. Nothing showed that filing. A member of the restricted `acme` later created the name, got 201, and an outsider read her text. Now a document is created only in the matter that its creator names with `?matter=`, or else in the one in its name. The refusal says where the name is filed, as does a read of its matter, and the audit log says "ahead of its creation". The refusal is a 404, since a read cannot tell such a name from an erased one, whose creation has always got that. No list has such names.
 
-**Cost.** One more field in the API. This command cannot restore a refiled document into a cluster of release 0.4.
+**Test.** `TestARestoreShowsNoRefiledNameOutsideItsMatter`, `TestANameThatWasFiledAheadIsCreatedOnlyWhereItsCreatorExpects`.
+
+**Cost.** One more field and one more parameter in the API. This command cannot restore a refiled document into a cluster of release 0.4.

@@ -511,7 +511,7 @@ export interface FilingAnswer {
 }
 
 export interface FilingRequest {
-  /** the document need not exist yet, so that its name is never seen outside the matter */
+  /** the document need not exist yet, so that its name is never seen outside the matter; whoever creates it must then name the matter */
   ahead?: boolean;
   matter: string;
 }

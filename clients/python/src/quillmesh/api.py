@@ -1731,11 +1731,13 @@ class Calls(ABC):
     def create_document(
         self,
         doc: str,
+        *,
+        matter: str | None = None,
     ) -> CreateAnswer:
         """Create an empty document, unless it exists."""
         return cast(CreateAnswer, self._call(
             "PUT", "/v1/docs/{doc}", {"doc": doc},
-            query={},
+            query={"matter": matter},
             body={},
         ))
 
