@@ -88,6 +88,14 @@ func giveUpAndChange(n *network, pair [2]access.Setting, at, last string, failAf
 
 // giveWay stages a change of acme that is between its two records, and has given way to a rival. It returns what adds the second record.
 func (n *network) giveWay(slow, rival access.Matter) (finish func()) {
+	n.mustSetAcme("a1", rival, Fence{})
+	finish = n.addFirstRecord(*matterOf("acme", slow))
+	n.wantAcme(rival, false, three...)
+	return finish
+}
+
+// addFirstRecord has c1 begin a change that knows of no other. It returns what adds the second record.
+func (n *network) addFirstRecord(s access.Setting) (finish func()) {
 	l := n.lists["c1"]
 	add := func(r record) {
 		l.mu.Lock()
@@ -95,10 +103,8 @@ func (n *network) giveWay(slow, rival access.Matter) (finish func()) {
 		l.mu.Unlock()
 		time.Sleep(2 * time.Second)
 	}
-	first, _ := l.newSetting(*matterOf("acme", slow), Fence{}, administrator, nil)
-	n.mustSetAcme("a1", rival, Fence{})
+	first, _ := l.newSetting(s, Fence{}, administrator, nil)
 	add(first)
-	n.wantAcme(rival, false, three...)
 	return func() {
 		change := *first.setting
 		change.Tentative = false

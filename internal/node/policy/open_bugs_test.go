@@ -84,3 +84,32 @@ func TestBugAChangeThatRacedAndWasGivenUpBindsBesideALaterOne(t *testing.T) {
 		}
 	})
 }
+
+// The same, of a refiling. A share holds only under the very refilings that its maker's node showed.
+func TestBugARefilingThatRacedAndWasGivenUpEndsALaterShare(t *testing.T) {
+	known.Bug(t, "stranded-race", "share has ended")
+	run(t, three, func(n *network) {
+		into := func(matter string) access.Setting {
+			return access.Setting{Key: access.Key{Kind: access.OfFiling, Name: "acme.lease"}, FiledIn: matter}
+		}
+		offer := func(request Request) {
+			if _, err := n.lists["b1"].Offer(access.WithCaller(n.Context(), administrator), request); err != nil {
+				n.Fatal(err)
+			}
+		}
+		offer(Request{Setting: new(into("rival"))})
+		finish := n.addFirstRecord(into("stranded"))
+		n.with(func() { n.cut["c1"] = true })
+		finish()
+		offer(Request{Setting: new(into("later"))})
+		share := access.Rule{ID: "s", Doc: "acme.lease", Role: auth.Reader, Names: []string{"eve"}, Filing: n.lists["b1"].Access().FilingOf("acme.lease")}
+		if offer(Request{Change: &access.Change{Rule: share, By: administrator.Name, At: time.Now()}}); !n.hasLease("b1", "eve") {
+			n.Fatal("the share never held")
+		}
+		n.with(func() { n.cut["c1"] = false })
+		time.Sleep(2 * time.Second)
+		if !n.hasLease("b1", "eve") {
+			n.Error("a confirmed share has ended")
+		}
+	})
+}

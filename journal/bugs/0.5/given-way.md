@@ -11,3 +11,8 @@ Status: fixed. Found by an independent check, in the fix of [clients-2](clients-
 **Test.** `TestAReadAndWriteBetweenAChangesTwoRecordsDoesNotUndoIt`, `TestNoChangeOfWhatWasReadUndoesAnAnsweredRemoval`, and the model in `identity/latest`. That model had taken "replaced" for "seen", so it could not find this. It now does, at seed 43.
 
 **Cost.** A change that raced, and then got 503 as its site was cut off, can bind at the heal beside a later one. That is listed as a conflict, and the stricter holds: `stranded-race`.
+
+**If that change is a refiling, confirmed shares are lost.** An independent check found this in 4 of 24 documents, and in none before the fix. A share holds only under the very refilings that it was made under, and the heal adds one. We keep the fix, since this fails closed and the old bug opened a matter. Two other rules were weighed, and neither was built or modelled:
+
+- Let a share hold under the deepest of the refilings that bind. Shares that have already ended in stored lists would come back, nodes of 0.4 would disagree, and the refiling that got 503 would still bind.
+- Let a change replace what has given way, as before, and have each of the two requests look for the other before it is answered, as a share and a restriction do. That may have neither fault, but changes the protocol, and wants a model first.
