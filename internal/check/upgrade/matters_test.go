@@ -95,6 +95,11 @@ func TestAnAgentWithCapitalsKeepsItsDrawsThroughTheUpgrade(t *testing.T) {
 		pay("delta", 1, 429)
 		pay("Beta", 10, 200)
 	}
+	setCap("alpha", 950)
+	pay("Alpha", 10, 429)
+	setCap("Alpha", 950)
+	pay("Alpha", 51, 429)
+	pay("Alpha", 10, 200)
 	if f.breach() != nil && time.Since(day) < 24*time.Hour { // At midnight the caps start afresh.
 		t.Error(f.breach())
 	}

@@ -135,6 +135,9 @@ type capStanding struct {
 }
 
 func (a *Account) standingUnder(board *Board, on capDay, req Request) (s capStanding, capped bool) {
+	if c, refuses := board.Caps.inOtherCase(on.key, req); refuses {
+		return capStanding{Cap: c}, true
+	}
 	if s.Cap, capped = board.Caps.On(on.key); !capped {
 		return s, false
 	}

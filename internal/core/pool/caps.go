@@ -47,6 +47,8 @@ type Cap struct {
 	ID      string
 	Limit   int64  // NoLimit once it is removed.
 	Version uint64 // The same at all nodes that have the same changes of it. None comes back.
+	// InOtherCase says that it cannot yet count a request's tokens, and so refuses them. See spellings.go.
+	InOtherCase bool
 
 	since uint64 // The table's count of changes, at the last one of this cap.
 }
@@ -87,7 +89,7 @@ func (cs *Caps) SetFor(spelling, id string, limit int64, version uint64) {
 		return
 	}
 	cs.changes++
-	next := Cap{id, limit, version, cs.changes}
+	next := Cap{ID: id, Limit: limit, Version: version, since: cs.changes}
 	if id == EachAgent {
 		cs.each = next
 	} else if cs.byKey == nil {

@@ -22,6 +22,20 @@ func (a *Account) Spelled(v Inputs, r Request) Request {
 	return r
 }
 
+// inOtherCase gives a cap on a request's agent that does not count the key under which the agent still draws.
+// Only a spelling that is stored has the same cap at every node, so any other is refused until it is stored too.
+func (cs *Caps) inOtherCase(key CapKey, r Request) (Cap, bool) {
+	lower := CapKey(r.agentInLowerCase)
+	if lower == 0 || key == lower || key != CapKey(r.Spender.agent) || cs.ignoresCaseFrom.Load() == nil {
+		return Cap{}, false
+	}
+	cs.mu.RLock()
+	defer cs.mu.RUnlock()
+	c := cs.byKey[lower]
+	c.InOtherCase = true
+	return c, c.binds() && !cs.byKey[key].binds()
+}
+
 // IgnoreCaseFrom sets the first date on which agents draw under their names in lower case. Until it is called, none does.
 func (cs *Caps) IgnoreCaseFrom(date Date) { cs.ignoresCaseFrom.Store(&date) }
 

@@ -51,6 +51,9 @@ func errOverCap(by pool.Cap, tokens int64) *problem.Error {
 	switch {
 	case by.Limit == 0:
 		why = problem.New(problem.NoHeadroom, "%s is paused: have an administrator raise its cap", by.ID)
+	case by.InOtherCase:
+		why = problem.New(problem.NoHeadroom, "%s spells this agent's name in another case, and so cannot count its tokens until the second midnight after the upgrade: "+
+			"have an administrator set that cap again in the agent's own spelling", by.ID)
 	case tokens > by.Limit:
 		why = problem.New(problem.NoHeadroom, "a whole day's cap for %s is only %d tokens: spend fewer, or have an administrator raise the cap", by.ID, by.Limit)
 	default:

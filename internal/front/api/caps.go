@@ -110,13 +110,14 @@ func (s *server) cap(c *call) error {
 	}
 	q, state, use := c.query(), s.policy.Access().Cap(id), tokens.CapUse{}
 	if !q.Has("used") || q.flag("used") {
-		use, err = tokens.CapUseOp.Do(&c.req, []string{state.ID})
+		use, err = tokens.CapUseOp.Do(&c.req, []string{state.ID, id}) // Just after an upgrade, this spelling may have a count that the cap's lacks.
 	}
 	if err = cmp.Or(q.err, err); err != nil {
 		return err
 	}
 	c.setETag(state.Changes.Version())
 	listed := []listedCap{listedCapOf(state, use)}
+	listed[0].Used = max(listed[0].Used, use.Used[id])
 	if err := s.keepToVisibleUse(c, listed); err != nil {
 		return err
 	}

@@ -15,6 +15,8 @@ Status: fixed. Found by an independent check.
 
 We also weighed storing a cap under the spelling that the day's ledger has. The ledger lacks holds, a pause would wait for it, and an agent that changed keys at noon would get `agent:*` afresh.
 
-**Test.** `TestALoginInAnyCaseAndASignatureAreOnePerson`, the seeded `TestAllSpellingsOfACapAreOneOnceCaseIsIgnored`, `TestAnUpgradedClusterDrawsUnderOneNameOnlyFromItsDate`, and `TestAnAgentWithCapitalsKeepsItsDrawsThroughTheUpgrade` on real processes of 0.4. The changeover itself was seen by a script, with days of 8 s.
+**The fix's own bug.** An independent check paused `agent:drafter` just after `finish-upgrade`. `agent:Drafter` then read as paused, with nothing used, and `Drafter` went on spending: reads ignored case at once, but the pool bound only the spellings that were stored. Now any other spelling is refused while its agent has a cap, with the cause, and a read counts the spelling that it asks about. We did not let it draw under the lower case, since the cap and its budgets would forget what it had spent that day.
 
-**Cost.** Until that date, a cap binds only the spellings that some change of it has had, and the one in lower case, each with a count of its own. `finish-upgrade` takes two more round trips. Two stored caps that differ only in case show as a conflict until the next change.
+**Test.** `TestJustAfterAnUpgradeNoAgentPassesItsCapInAnotherCase`, `TestALoginInAnyCaseAndASignatureAreOnePerson`, the seeded `TestAllSpellingsOfACapAreOneOnceCaseIsIgnored`, `TestAnUpgradedClusterDrawsUnderOneNameOnlyFromItsDate`, and `TestAnAgentWithCapitalsKeepsItsDrawsThroughTheUpgrade` on real processes of 0.4. The changeover itself was seen by a script, with days of 8 s.
+
+**Cost.** Until that date, a cap lets only the spellings that some change of it has had spend, and the one in lower case, each with a count of its own: `caps-after-upgrade`. `finish-upgrade` takes two more round trips. Two stored caps that differ only in case show as a conflict until the next change.
