@@ -64,6 +64,7 @@ func withStoredReferences(ctx context.Context, c *client.Client, doc string, who
 	stored, words := []rune(whole.Text), []rune(edited)
 	changes := redline.CompareInSteps(withValues(stored, stale), edited, compareSteps)
 	var out strings.Builder
+	var retyped []client.Unshown
 	passed, exportShift, editShift := 0, 0, 0
 	for _, u := range stale {
 		from, length := u.From+exportShift, utf8.RuneCountInString(u.Value)
@@ -74,7 +75,26 @@ func withStoredReferences(ctx context.Context, c *client.Client, doc string, who
 		if len(changes) == 0 || changes[0].At >= from+length {
 			out.WriteString(string(words[passed:from+editShift]) + string(stored[u.From:u.To]))
 			passed = from + editShift + length
+		} else {
+			retyped = append(retyped, u)
 		}
 	}
-	return out.String() + string(words[passed:]), nil
+	edited = out.String() + string(words[passed:])
+	return edited, checkRetyped(whole.Text, edited, retyped)
+}
+
+// checkRetyped refuses a file that has the stored words of a stale reference. If its editor chose those, no edit could say so, and the change would be lost.
+func checkRetyped(stored, edited string, retyped []client.Unshown) error {
+	if len(retyped) == 0 {
+		return nil
+	}
+	changes := redline.CompareInSteps(stored, edited, compareSteps)
+	for _, u := range retyped {
+		touches := func(c redline.Change) bool { return c.At < u.To && u.From < c.At+utf8.RuneCountInString(c.Deleted) }
+		if !slices.ContainsFunc(changes, touches) {
+			return fmt.Errorf("nothing was imported: the reference at %d reads %q, and your file has its old number, which may or may not be a change. "+
+				"Start from a text export. To cite the old number, first choose Update references in the editor", u.From, u.Value)
+		}
+	}
+	return nil
 }

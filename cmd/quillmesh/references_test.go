@@ -66,6 +66,8 @@ func TestEveryReadTellsWhatFlatTextDoesNotShow(test *testing.T) {
 	base := read().Version
 	t.says("", "export", "deal", "deal.txt")
 	t.holds("deal.txt", "Fees are 106.\nSee 10 and 10, not here.\n"+added+"Law.\n")
+	t.write("deal.txt", "Fees are 106.\nSee 3 and 10, not here.\n"+added+"Law.\n")
+	t.refuses("Update references", "import", "deal", "deal.txt", "--replace", "--base", base)
 	t.write("deal.txt", "All fees are 106.\nSee also 10 and 2, not here.\n"+added+"Our law.\n")
 	t.says("", "import", "deal", "deal.txt", "--replace", "--base", base)
 	if got := read().Text; got != "All fees are 106.\nSee also 3 and 2, not here.\n"+added+"Our law.\n" {

@@ -100,6 +100,9 @@ func (n *Runtime) Today() pool.Day { return n.clock.Today() }
 // StampMS is the time that people are shown for what is done now.
 func (n *Runtime) StampMS() int64 { return n.clock.StampMS() }
 
+// Busy reports whether the node has so much to do that it gathers its work.
+func (n *Runtime) Busy() bool { return n.batching.busy.Load() }
+
 // AwaitShowing holds a feed back until the moment at which all of a busy node's feeds write.
 func (n *Runtime) AwaitShowing() { n.batching.awaitShowing() }
 

@@ -196,7 +196,6 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
 - [A busy or slow cluster comes to rest](settling.md): moves in rounds that grow rarer, and limits that stretch while all are slow.
 - [One writer for the watchers](one-writer.md): the feed writes for those who keep up, below TLS and without waiting; a pause of 4 ms.
 - [A busy node's feeds go in rounds](rounds.md): one goroutine for 256 small feeds, where each woke three times for an event.
-  **Removed:** [they gained about 4%](cost-of-the-edge.md).
 - [Overload with retries](overload-with-retries.md): refusals took the cores, and a flood passed for a stall.
 - [Send while syncing](speed-parallel-send.md): the two disks work in parallel.
 - [The beat](speed-beat.md): what no acknowledgement waits for is gathered for a few ms.

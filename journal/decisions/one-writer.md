@@ -1,6 +1,6 @@
 # One writer for the watchers
 
-Status: in the product, and [timed again](cost-of-the-edge.md#rounds-and-direct-feeds-each-alone). It brings back an idea that [was deleted](../measurements/speed-hacks.md) when batches were 10 ms apart, and it no longer paid.
+Status: in the product. It brings back an idea that [was deleted](../measurements/speed-hacks.md) when batches were 10 ms apart, and it no longer paid.
 
 ## The problem
 

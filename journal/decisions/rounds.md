@@ -1,6 +1,6 @@
 # A busy node's feeds go in rounds
 
-Status: deleted, since it gained [about 4%](cost-of-the-edge.md#rounds-and-direct-feeds-each-alone). [This patch](rounds.patch) puts it back. It added to [one writer for the watchers](one-writer.md).
+Status: in the product. It adds to [one writer for the watchers](one-writer.md).
 
 ## The problem
 

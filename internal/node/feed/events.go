@@ -23,6 +23,15 @@ type Edit struct {
 // These are about what an edit and a patch take in an event, beside the text.
 const editBytes, patchBytes = 80, 48
 
+// Size is about what the edit takes in an event, if nothing in it must be escaped.
+func (e *Edit) Size() int {
+	size := editBytes
+	for _, p := range e.Patches {
+		size += patchBytes + len(p.Insert)
+	}
+	return size
+}
+
 // ResetEvent tells a watcher to start over from a text.
 func ResetEvent(version, content string) []byte {
 	b := make([]byte, 0, EscapedLength(content)+2*len(version)+64)

@@ -3,6 +3,7 @@ package feed
 import (
 	"context"
 	"sync"
+	"time"
 
 	"quillmesh.dev/quillmesh/internal/node/memory"
 )
@@ -14,6 +15,7 @@ type Hub struct {
 	slots  catchUpSlots
 	unread unread
 	memory *memory.Pool
+	rounds rounds
 
 	mu    sync.Mutex
 	feeds map[string]*Feed
@@ -22,7 +24,8 @@ type Hub struct {
 // NewHub returns a hub whose feeds and watchers end with ctx. Their backlogs are counted in a pool. Open must not block.
 func NewHub(ctx context.Context, backlogs *memory.Pool, open func(doc string) Source) *Hub {
 	return &Hub{
-		ctx: ctx, open: open, memory: backlogs, slots: make(catchUpSlots, catchUpsAtOnce), feeds: map[string]*Feed{},
+		ctx: ctx, open: open, rounds: rounds{life: ctx, began: time.Now()},
+		memory: backlogs, slots: make(catchUpSlots, catchUpsAtOnce), feeds: map[string]*Feed{},
 	}
 }
 
@@ -72,7 +75,7 @@ func (h *Hub) join(doc string) *Feed {
 	if f == nil {
 		f = newFeed(doc, h.open(doc), h.memory)
 		h.feeds[doc] = f
-		go f.pump(h.ctx, func() bool { return h.keep(doc, f) })
+		go f.pump(h.ctx, &h.rounds, func() bool { return h.keep(doc, f) })
 	}
 	f.count(+1)
 	return f

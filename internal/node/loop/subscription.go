@@ -18,7 +18,9 @@ type Subscription struct {
 	wake chan struct{}
 
 	mu     sync.Mutex
+	news   func() // if set, it is called in place of signalling wake
 	edits  []feed.Edit
+	bytes  int // about what the edits would take in an event
 	head   feed.Position
 	broken bool
 	// While the document's edits wait to be merged, it is less fresh than its shard.
@@ -48,6 +50,31 @@ func (h *Host) Subscribe(ctx context.Context, doc string) (*Subscription, Drawn,
 // Wake is signalled when there may be something to draw.
 func (s *Subscription) Wake() <-chan struct{} { return s.wake }
 
+// Notify has news called in place of Wake's signal, with a lock held. Nil ends that.
+func (s *Subscription) Notify(news func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.news = news; news == nil {
+		s.announce()
+	}
+}
+
+// announce needs the lock.
+func (s *Subscription) announce() {
+	if s.news != nil {
+		s.news()
+	} else {
+		signal(s.wake)
+	}
+}
+
+// Gathered is about how many bytes there are to draw.
+func (s *Subscription) Gathered() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.bytes
+}
+
 // Draw takes what has gathered, and keeps spare to gather more in.
 // It is false once the subscription has missed a change, or the host has stopped. It then has no edits, but Head and FreshAt still hold.
 func (s *Subscription) Draw(spare []feed.Edit) (Drawn, bool) {
@@ -59,7 +86,7 @@ func (s *Subscription) Draw(spare []feed.Edit) (Drawn, bool) {
 		freshAt = min(freshAt, s.freshAt)
 	}
 	drawn := Drawn{s.edits, s.head, freshAt}
-	s.edits = spare[:0]
+	s.edits, s.bytes = spare[:0], 0
 	return drawn, !s.broken
 }
 
@@ -81,7 +108,7 @@ func (s *Subscription) interrupt() {
 		freshAt = min(freshAt, s.freshAt)
 	}
 	s.broken, s.edits, s.lags, s.freshAt = true, nil, true, freshAt // Its head grows no fresher.
-	signal(s.wake)
+	s.announce()
 }
 
 func (o *owner) attach(s *Subscription, a *replica.Answer) {
@@ -144,7 +171,8 @@ func (s *Subscription) gather(change *replica.Change) {
 	defer s.mu.Unlock()
 	for _, e := range change.Edits {
 		s.edits = append(s.edits, feed.Edit{ID: e.ID, Author: e.Author, Change: text.Change{Patches: e.Patches, Overlap: e.Overlap, PinKinds: e.PinKinds, SetsValues: e.SetsValues}})
+		s.bytes += s.edits[len(s.edits)-1].Size()
 	}
 	s.head = feed.Position{Vector: change.At, Version: change.Version}
-	signal(s.wake)
+	s.announce()
 }

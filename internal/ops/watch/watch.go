@@ -81,6 +81,7 @@ type source struct {
 	at           feed.Position // where the subscription was last read
 	asOf         time.Time     // of that
 	spare        []feed.Edit
+	lastTaken    int // bytes of events
 	beatAt       time.Time
 	beat         *time.Timer // goes off then
 }
@@ -153,6 +154,26 @@ func (s *source) drawsFrom(from feed.Position) bool {
 	return s.subscription != nil && s.at == from && !s.node.IsBypassed(mesh.ShardOf(s.doc))
 }
 
+var _ feed.PromptSource = (*source)(nil)
+
+// longestTaken is the most that is encoded while other feeds wait.
+const longestTaken = 8 << 10
+
+func (s *source) Notify(news func()) bool {
+	if s.subscription == nil || news != nil && (!s.node.Busy() || s.lastTaken > longestTaken) {
+		return false
+	}
+	s.subscription.Notify(news)
+	return true
+}
+
+func (s *source) Take(from feed.Position) (feed.Update, bool) {
+	if !s.node.Busy() || !s.drawsFrom(from) || s.subscription.Gathered() > longestTaken {
+		return feed.Update{}, false
+	}
+	return s.take()
+}
+
 func (s *source) take() (u feed.Update, ok bool) {
 	drawn, ok := s.subscription.Draw(s.spare)
 	if ok || drawn.Head == s.at {
@@ -165,7 +186,7 @@ func (s *source) take() (u feed.Update, ok bool) {
 	if drawn.Head != s.at {
 		u.Events = feed.ChangeEvent(drawn.Head.Version, drawn.Edits)
 	}
-	s.at, s.spare = drawn.Head, drawn.Edits
+	s.at, s.spare, s.lastTaken = drawn.Head, drawn.Edits, len(u.Events)
 	return u, true
 }
 

@@ -11,3 +11,5 @@ Status: fixed. Found by an independent check.
 **Test.** `TestEveryReadTellsWhatFlatTextDoesNotShow`.
 
 **Cost.** Each of those calls also reads the structure, which goes through the whole document in a slot for large reads. A search does so for each of its first five matches, unless the document is plain text. Under Peak on a crowded machine that read took 7 to 28 ms, beside 0.7 for a plain read and 17 for a search. The routes `GET /v1/docs/{doc}` and `/search` are as they were, and a named version keeps only its stored words.
+
+**A loss in the fix.** An independent check exported "clause 4", whose stored words were "clause 3", and changed it to "clause 3". The import found nothing to do, and "clause 4" was signed. Such a file is now refused, with the cause, even if it came unchanged from `read`, since the two cannot be told apart, and the same test shows it. A stale reference in a clause that the file moves is still listed for nothing: `moved-stale-reference`.
