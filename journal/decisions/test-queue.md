@@ -78,3 +78,13 @@ With 0.4's tests there are 613 jobs. They declare about 31,000 core-seconds, of 
 | Jobs that only compute at idle priority, on the quiet cores too | Not tried. By the sums it is the only way to twelve minutes without dropping a test, but those cores would no longer be quiet. |
 
 Tests that judge only answers have given up their quiet cores, and the two longest that only compute run four seeds at once. [The twins](twins.md) catch the timed tests' regressions without a clock, so the timed ones could now run daily and not on every change. That would be less strict, so we have not done it.
+
+## With 0.5's tests
+
+There are 830 jobs, and they **use** about 37,000 core-seconds, which is 19 minutes of 32 cores. Building takes two or three more. So no order can reach 18 minutes: the tests must become cheaper. The simulator is a fifth of the sum, and Word files a fourteenth.
+
+| tried | result |
+| --- | --- |
+| `GOGC` at 600, and kept at 300, for the tests that only compute | One test of Word files took half the CPU, one of the simulator a sixth less, and another the same. |
+| The simulator under the race detector declares 1.75 cores, and not 3 | It had used 1.5. With the row above, all but the last job ended after 28.5 minutes, where they had taken 33. |
+| Durations recorded again | New tests had counted as a quarter of a second, so a batch of seven minutes began last. |
