@@ -10,27 +10,25 @@ type Unshown struct {
 	Value string `json:"value,omitempty" jsonschema:"what that reference reads in a Word file"`
 }
 
-// Unshown lists that for some ranges of a version. Each range costs a read of the structure.
-func (c *Client) Unshown(ctx context.Context, doc, version string, ranges ...Range) (all []Unshown, err error) {
+// Unshown lists that for a range of a version. It costs a read of the structure.
+func (c *Client) Unshown(ctx context.Context, doc, version string, r Range) (all []Unshown, err error) {
 	const fewParagraphs, mostParagraphs = 100, 5000 // Plain text should cost only a short page.
-	limit, isKnown := fewParagraphs, map[Unshown]bool{}
-	for _, r := range ranges {
-		add := func(u Unshown) {
-			if u.From < r.To && r.From < u.To && !isKnown[u] {
-				all, isKnown[u] = append(all, u), true
-			}
+	isKnown := map[Unshown]bool{}
+	add := func(u Unshown) {
+		if u.From < r.To && r.From < u.To && !isKnown[u] {
+			all, isKnown[u] = append(all, u), true
 		}
-		for rest := r; rest.From < rest.To; limit = mostParagraphs {
-			page, err := c.Layout(ctx, doc, limit, ReadOptions{At: version, Range: &rest})
-			if Code(err) == TooLarge { // No Word file can be made of it either.
-				return all, nil
-			} else if err != nil || !page.Structured {
-				return nil, err
-			}
-			page.eachUnshown(add)
-			if rest.From = page.Next; page.Next == 0 {
-				break
-			}
+	}
+	for rest, limit := r, fewParagraphs; rest.From < rest.To; limit = mostParagraphs {
+		page, err := c.Layout(ctx, doc, limit, ReadOptions{At: version, Range: &rest})
+		if Code(err) == TooLarge { // No Word file can be made of it either.
+			return all, nil
+		} else if err != nil || !page.Structured {
+			return nil, err
+		}
+		page.eachUnshown(add)
+		if rest.From = page.Next; page.Next == 0 {
+			break
 		}
 	}
 	return all, nil

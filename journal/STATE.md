@@ -7,8 +7,8 @@ No issue's whole list of things to show has been shown, so all are open.
 
 1. **One known loss of edits:** `STUCK-5`, where no node that is heard has the record of the override. `no-leaps` and `backup-holes-1` are open too.
 2. **`STUCK-6` waits again, on purpose.** [No timeout is safe](decisions/silent-machines.md): ours lost edits beside one old disk. `status` gives the override, which ends the wait.
-3. **Fixes that brought new bugs, and were kept:** `stranded-race`, in which a confirmed share can vanish; a wider `known-32`; `caps-after-upgrade`; `unshown-cost`; `moved-stale-reference`. Each old bug was worse, and each file says why.
-4. **Wrong contracts that are open:** `reverted-plain-moves`, `other-raised-words`, `clashes-unlisted`, `cut-and-key`, `RACES-4`, `symbol-letter`, `counsel-10`. **Leaks:** `unseen-overrides`.
+3. **Fixes that brought new bugs, and were kept:** `stranded-race`, in which a confirmed share can vanish; a wider `known-32`; `caps-after-upgrade`; `unshown-cost`; `moved-stale-reference`; `same-ending`. Each old bug was worse, and each file says why.
+4. **Wrong contracts that are open:** `reverted-plain-moves`, `other-raised-words`, `search-unshown`, `clashes-unlisted`, `cut-and-key`, `RACES-4`, `symbol-letter`, `counsel-10`. **Leaks:** `unseen-overrides`.
 5. **Most targets for speed are missed.** An edit costs 256 µs where it cost 274, and the profile is flat. [One machine](measurements/figures-of-0.5.md), [twelve](measurements/a-lost-machine.md), and [what stands in the way](measurements/an-edits-cpu.md).
 6. **No independent check has seen** the page's fixes, or the mends that followed each check: `?matter=` on a creation, the caps' refusal in another case, a search that never goes back, and the refusal of an old reference's number. The kept words of a returning site have no model.
 
@@ -20,7 +20,7 @@ No issue's whole list of things to show has been shown, so all are open.
 | --- | --- | --- |
 | The real contract | [Races cost their own lines](decisions/races-in-their-lines.md); LIMITS-1 to 3; [the load](decisions/real-contract-load.md). In three runs of five minutes nobody is refused, even beside a reformatting, and CPU is 1.4 times the plain load's. | Its p99 is 2.0 to 2.3 times. Runs of ten minutes. To check takes half a minute at ten times Peak. Typed references and moves still pass over all line ends. Reverts start again at each retry. Memory at 256 MB. |
 | Old histories | [The record of forks](decisions/forks.md); STUCK-1 to 5 and 7 to 9; DESIGN-1, 3 and 4 | The model of forks is a small one of its own, and lacks the rules of STUCK-2, 8 and 9. `errcheck`, CORE-2 and 4, `witness-1`, `fast-disk-1`, `no-leaps`, class C, the exceptions for 0.3, and 100,000 seeds. |
-| What is signed | [The net](decisions/clashes.md); whole figures; their move as one suggestion; agreement; tables' rows; raised words; DEAL-14 and 16 | Their moved clause gets a new ID. History and blame stop at a move (DEAL-6). DEAL-15, and screens-23 to 28. The generator draws no tables or sections. `make word`. |
+| What is signed | [The net](decisions/clashes.md); whole figures; their move as one suggestion; agreement; tables' rows; raised words; DEAL-14; DEAL-16 but for `search` | Their moved clause gets a new ID. History and blame stop at a move (DEAL-6). DEAL-15, and screens-23 to 28. The generator draws no tables or sections. `make word`. |
 | Backups | [Rules 1 to 3](decisions/backups-that-restore.md), but for `drill-real`; part of rule 4 | `backup-holes-1` and operator-5. Peak on SeaweedFS through a rolling restart. |
 | Rights and caps | All five first items; [tentative settings](decisions/tentative-settings.md); `given-way`, TCORE-3, `zip-filing`, screens-12 | SPECS-5 to 8, 10 and 11; `final-bill`; FIRM-8; clients-4. Search uses Unicode's tables, not a library for words. Two clusters compared on every route, and the run under faults against a provider's bill. |
 | The page | [One way to send a change](decisions/sending-changes.md); screens-1 to 19, with remainders | The smaller faults, `slow-retyping`, `typed-first`, and the random tests of structure and of keys. A cut as an edit of its own needs a draft that reserves two IDs. |
@@ -29,7 +29,7 @@ No issue's whole list of things to show has been shown, so all are open.
 
 ## Tests that changed, and want a second reader
 
-Independent checks read most changed tests. They found these looser, and they still are: `node/store`'s samples ignore a list's `open` and `partial`, which come from the index; `labtest.TooEarly` plants an unreadable byte, since 0.4 reads extensions; the backups' law no longer wants a missing last end to be named; the aliases' test is now only `long`; the model in `identity/latest` excuses `stranded-race`; and the healed site's test cuts only after a prompt edit.
+Independent checks read most changed tests. They found these looser, and they still are: `node/store`'s samples ignore a list's `open` and `partial`, which come from the index; `labtest.TooEarly` plants an unreadable byte, since 0.4 reads extensions; the backups' law no longer wants a missing last end to be named; the aliases' test is now only `long`; the model in `identity/latest` excuses `stranded-race`; the healed site's test cuts only after a prompt edit; the test of a reverted swap no longer checks its properties; and that of a raced style has lost one order.
 Nobody has read these: `sheet`'s `TestLaws` allows `in_row` on a touched row's other lines; three tests of figures and reverted moves; `last-step.test.ts` waits for its acceptance; the phone's test presses Escape; and those of the clients that now expect `after` or `fresh`.
 
 ## What to build on

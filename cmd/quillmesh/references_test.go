@@ -51,7 +51,7 @@ func TestEveryReadTellsWhatFlatTextDoesNotShow(test *testing.T) {
 	session, err := sdk.NewClient(&sdk.Implementation{Name: "test"}, nil).Connect(t.Context(), &sdk.StreamableClientTransport{Endpoint: node.URL + "/mcp"}, nil)
 	t.check(err)
 	defer session.Close()
-	for tool, arguments := range map[string]map[string]any{"read": {"from": 0, "to": 1000}, "search": {"q": "See"}, "clause": {"to": 1000}} {
+	for tool, arguments := range map[string]map[string]any{"read": {"from": 0, "to": 1000}, "clause": {"to": 1000}} {
 		arguments["doc"] = "deal"
 		result, err := session.CallTool(t.Context(), &sdk.CallToolParams{Name: tool, Arguments: arguments})
 		t.check(err)

@@ -9,7 +9,6 @@ import (
 	"math"
 	"strings"
 	"time"
-	"unicode/utf8"
 
 	sdk "github.com/modelcontextprotocol/go-sdk/mcp"
 
@@ -113,23 +112,10 @@ type searchInput struct {
 	Context int    `json:"context,omitempty" jsonschema:"characters on each side; 60 if absent"`
 }
 
-type searchOutput struct {
-	client.Found
-	unshown
-}
-
-func search(ctx context.Context, c *client.Client, in searchInput) (out searchOutput, err error) {
+func search(ctx context.Context, c *client.Client, in searchInput) (client.Found, error) {
 	fit := longestRead / max(1, 2*in.Context+len(in.Q))
 	limit := min(cmp.Or(in.Limit, usualMatches), mostMatches, max(1, fit))
-	if out.Found, err = c.Search(ctx, in.Doc, in.Q, client.SearchOptions{ReadOptions: in.options(), MatchCase: in.Case, Limit: limit, Context: in.Context}); err != nil {
-		return out, err
-	}
-	var shown []client.Range
-	for _, m := range out.Matches {
-		shown = append(shown, client.Range{From: m.From - utf8.RuneCountInString(m.Before), To: m.To + utf8.RuneCountInString(m.After)})
-	}
-	out.unshown, err = unshownIn(ctx, c, in.Doc, out.Version, shown...)
-	return out, err
+	return c.Search(ctx, in.Doc, in.Q, client.SearchOptions{ReadOptions: in.options(), MatchCase: in.Case, Limit: limit, Context: in.Context})
 }
 
 type readInput struct {

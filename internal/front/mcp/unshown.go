@@ -7,20 +7,18 @@ import (
 	"quillmesh.dev/quillmesh/internal/formats/clause"
 )
 
-// unshown goes with every answer that has some of the text. Without it a model reads ten to the sixth as 106, and a reference by its old number.
+// unshown goes with a range of the text. It costs a pass over the paragraphs, which is too much for each match of a search.
+// Without it a model reads ten to the sixth as 106, and a reference by its old number.
 type unshown struct {
 	Unshown     []client.Unshown `json:"unshown,omitempty" jsonschema:"words that read otherwise in the contract than in the text"`
-	MoreUnshown bool             `json:"more_unshown,omitempty" jsonschema:"some may be left out: ask for a narrower range"`
+	MoreUnshown bool             `json:"more_unshown,omitempty" jsonschema:"some are left out: ask for a narrower range"`
 }
 
 const mostUnshown, longestValue = 100, 200
 
-// mostRanges bounds a call's work, since each range costs a pass over a formatted contract's paragraphs.
-const mostRanges = usualMatches
-
-func unshownIn(ctx context.Context, c *client.Client, doc, version string, ranges ...client.Range) (unshown, error) {
-	all, err := c.Unshown(ctx, doc, version, ranges[:min(len(ranges), mostRanges)]...)
-	out := unshown{all[:min(len(all), mostUnshown)], len(all) > mostUnshown || len(ranges) > mostRanges}
+func unshownIn(ctx context.Context, c *client.Client, doc, version string, r client.Range) (unshown, error) {
+	all, err := c.Unshown(ctx, doc, version, r)
+	out := unshown{all[:min(len(all), mostUnshown)], len(all) > mostUnshown}
 	for i, u := range out.Unshown {
 		out.Unshown[i].Value = clause.Head(u.Value, longestValue)
 	}
