@@ -99,7 +99,8 @@ func New(config Config) (*Client, error) {
 		if err != nil {
 			return nil, err
 		}
-		c.http, c.dialsAhead = &http.Client{Transport: transport}, strings.HasPrefix(addresses[0], "https:")
+		isInClear := func(address string) bool { return !strings.HasPrefix(address, "https:") }
+		c.http, c.dialsAhead = &http.Client{Transport: transport}, !slices.ContainsFunc(addresses, isInClear)
 	}
 	// No node redirects, and a request that is sent on to another path may erase something else.
 	c.http.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }

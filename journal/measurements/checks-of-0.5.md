@@ -220,3 +220,18 @@ No find needs a fault. 0.4 has none of them, except that leaving `restricted` ou
 **The changed tests** that it called weaker: `one_name_test.go` never checks that somebody else is still refused. `unknown_fields_test.go` does not check that a 400 left the setting alone. The policy's `setAcme` always lifts a restriction, and the model of `latest` makes no tentative record. No test has a void final record. Stored IDs with steps of dots are tested only in the long run. `releases_test.go` exempts `after` for every route.
 
 **Leads,** by reading. With several nodes at a site, two changes in a row that were given up may leave a tentative record deeper than a later final one, so that both bind. A member such as `Ann (external)` now means the login `external`. Not tried: the clients behind one address, restores and revocations.
+
+## The work on speed, and the fixes beside it
+
+Five checks had about 20 minutes each. [A site's return](../bugs/0.5/OUTAGE-1.md), [references and the agents' tools](../bugs/0.5/DEAL-16.md) and [settings](../bugs/0.5/given-way.md) have their finds in their own files.
+
+| open find | steps | cause, by reading |
+| --- | --- | --- |
+| `overloaded-backups` | `bench overload --rate 8000 --times 5 --documents 40 --batch 5ms --node-env GOMAXPROCS=1`, with backups. A copy of the store lacked 17 s of edits, and 13 before this work. Two cores pass. | The shipper's steps queue behind requests, and admission ignores its backlog. |
+| `reverted-plain-moves` | Swap two clauses by one `replace`, or cut and paste one. Have a colleague reword, extend or delete it, and revert the mover. 28 of 400 seeds were wrong, where 186 had been. | `changedLines` misses a last line without its end. |
+| `other-raised-words` | Import `w:dstrike`, `w:position` or a character style, and have an agent edit there. | Only a run's own `strike` and `script` are read. |
+| `same-ending` | Delete a clause while another edit centres it. | `cutStylesToCheck` matches by either end's fingerprint. |
+
+**What held:** Peak with security and backups; two nodes a site at 12,000 edits/s through a kill; rights under batched overload; 121 MB of texts at 256 MB with faults and erasures; pages of To check against the whole list; 1,269 shares under races, cuts and an upgrade.
+
+**Leads.** At 256 MB, resident memory is 5 to 12 MB higher than before, and twice touched 257. The tests of eviction pass a `mayLeave` that ignores `imaging`. One `verify` at 10,000 edits/s had four late answers, and a larger one gave no verdict in 150 s. A repeat of a long restore that was applied gets one 503 at each site. A thawed node warns that its clock is ahead. A wiped site's watch took 4 to 6 s on crowded cores.
