@@ -234,4 +234,4 @@ Five checks had about 20 minutes each. [A site's return](../bugs/0.5/OUTAGE-1.md
 
 **What held:** Peak with security and backups; two nodes a site at 12,000 edits/s through a kill; rights under batched overload; 121 MB of texts at 256 MB with faults and erasures; pages of To check against the whole list; 1,269 shares under races, cuts and an upgrade.
 
-**Leads.** At 256 MB, resident memory is 5 to 12 MB higher than before, and twice touched 257. The tests of eviction pass a `mayLeave` that ignores `imaging`. One `verify` at 10,000 edits/s had four late answers, and a larger one gave no verdict in 150 s. A repeat of a long restore that was applied gets one 503 at each site. A thawed node warns that its clock is ahead. A wiped site's watch took 4 to 6 s on crowded cores.
+**Leads.** At 256 MB, resident memory is 5 to 12 MB higher than before, and twice touched 257. The tests of eviction pass a `mayLeave` that ignores `imaging`. One `verify` at 10,000 edits/s had four late answers, and a larger one gave no verdict in 150 s. A repeat of a long restore that was applied gets one 503 at each site. A thawed node warns that its clock is ahead. A wiped site's watch took 4 to 6 s on crowded cores. After 700,000 edits and a refill of all three sites, on three cores, history still gave 503 after 444 s to a client that asked every 70 s. The build before this work was only watched for 224 s, and did the same. Both say `overloaded`, where the manual says `behind`.
