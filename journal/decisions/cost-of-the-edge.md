@@ -5,7 +5,7 @@ Status: **the aim of half is missed.** Neither is cheaper. The feeds' rounds and
 ## Where the time goes
 
 On twelve machines, requests took 32 µs of a site's 265 for an edit, and watchers 38. These profiles are `perf`'s, of three nodes and the load on four cores of a crowded machine, with security on.
-Each is one run of 6 s, of 73dbff81. The last column is `pprof`'s, of one node of the twelve.
+Each is one run of 6 s, of 8a5f5ec9. The last column is `pprof`'s, of one node of the twelve.
 
 | % of a node's CPU | Firm, 4,000/s in 300 documents | Hot, 6,000/s | plain Peak | Firm on twelve machines |
 | --- | --- | --- | --- | --- |
@@ -52,7 +52,7 @@ The loop takes whatever CPU is left, so the nodes' cores hardly move. The figure
 A third run of the first load is left out, since a compiler ran beside it.
 
 **Rounds were deleted, and put back.** The second load has the real Firm's five edits a second for each document, but at most 400 feeds a node. An earlier trial on a quiet machine had found 3 to 5% too.
-On [twelve machines](../measurements/a-lost-machine.md), with 2,500 feeds a node, the build without them spent 12 to 18 µs more of 256 on watchers and the scheduler, which is 5 to 7%. That build differed in other ways, so this is no trial of the rounds alone. The figures of f6e67b91 are without them.
+On [twelve machines](../measurements/a-lost-machine.md), with 2,500 feeds a node, the build without them spent 12 to 18 µs more of 256 on watchers and the scheduler, which is 5 to 7%. That build differed in other ways, so this is no trial of the rounds alone. The figures of 7063c8e8 are without them.
 So a busy node of Firm now needs about 4% more CPU, and wakes three goroutines more for an event. The runs' p99 showed no difference, but they had 400 feeds a node, and twelve machines have 2,500.
 
 **Direct feeds stay.** They gain less than 5% at Firm and at Peak, but a fifth of a node that has 500 watchers of one document. There the acknowledgements' p99 was 28 to 41 ms with them, and 62 without.

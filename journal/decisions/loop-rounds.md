@@ -24,12 +24,12 @@ Security was on, old and new ran in turn, and every check passed. Times are ms a
 
 | a quiet machine of 32 cores, 25,000 edits/s | cores a node | p50 | p99 |
 | --- | --- | --- | --- |
-| Firm, 73dbff81 | 5.83, 5.94, 6.04 | 17 to 21 | 431, 270, 108 |
-| Firm, 30c7dc9a | 5.31, 5.50, 5.44 | 23 to 26 | 70, 93, 67 |
-| Hot, 73dbff81 | 5.15, 5.30, 5.43 | 14 to 17 | 125, 449, 264 |
-| Hot, 30c7dc9a | 4.83, 4.99, 4.95 | 21 to 23 | 57, 117, 74 |
+| Firm, 8a5f5ec9 | 5.83, 5.94, 6.04 | 17 to 21 | 431, 270, 108 |
+| Firm, 7e2b1103 | 5.31, 5.50, 5.44 | 23 to 26 | 70, 93, 67 |
+| Hot, 8a5f5ec9 | 5.15, 5.30, 5.43 | 14 to 17 | 125, 449, 264 |
+| Hot, 7e2b1103 | 4.83, 4.99, 4.95 | 21 to 23 | 57, 117, 74 |
 
-30c7dc9a also has other work, on handshakes among it, so the better p99 may not be the rounds' doing.
+7e2b1103 also has other work, on handshakes among it, so the better p99 may not be the rounds' doing.
 The next table has rounds **by themselves**, in one build. Four crowded cores cannot hold a rate that causes rounds, so they were forced.
 
 | | cores a node | p50 | p99 |

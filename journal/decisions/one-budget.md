@@ -47,7 +47,7 @@ Searches and streams of events have clients waiting, so their turnstile stays. P
 Twelve machines, 50,000 edits/s, security on. The hosts stole up to 1.5 cores of a node. **Each figure is one run,** so this ranks only the large differences.
 Every answer, text and watcher was checked, and the ledgers were not. The second run of the budget has the prices above, a third more room, and the early collections. The first had prices about a third lower.
 
-| | 73dbff81 | the budget alone | again |
+| | 8a5f5ec9 | the budget alone | again |
 | --- | --- | --- | --- |
 | no fault: the median second's p99, above the floor, ms | 204 | 113 | 99-143 |
 | collections a minute; resident GB | 13; 2.4 | 6; 3.6 | 4 to 5; 4.1 |

@@ -13,15 +13,15 @@ The first question is answered [with the budget's design](../decisions/one-budge
 
 ## Method
 
-Firm at 50,000 edits/s, with security on, 16 GiB a node, and round trips of 80, 160 and 240 ms. One run of 51d006aa and then two of f6e67b91, on the same machines, **all under the load program of f6e67b91,** which opens its connections in advance.
+Firm at 50,000 edits/s, with security on, 16 GiB a node, and round trips of 80, 160 and 240 ms. One run of 51d006aa and then two of 7063c8e8, on the same machines, **all under the load program of 7063c8e8,** which opens its connections in advance.
 All builds had gauges added, which cost 0.01 cores. The hosts stole a median of 0.1 cores of a node, and up to 1.2.
 
 The steady figures are from seconds 103 to 153. At 155 s a machine of Varnholm was cut off and lost its power, and it started again 77 s later. At 305 s a node of Kestrel Bay was frozen for 12 s. A fault's figures cover the 43 s after it.
-Each run had 19.6 million edits, and every answer, text and watcher was checked. So were the ledgers in both runs of f6e67b91.
+Each run had 19.6 million edits, and every answer, text and watcher was checked. So were the ledgers in both runs of 7063c8e8.
 
 ## The targets
 
-| | 51d006aa | f6e67b91 | again | target |
+| | 51d006aa | 7063c8e8 | again | target |
 | --- | --- | --- | --- | --- |
 | no fault: a site's CPU for an edit, µs | 274 | 255 | 258 | 130 |
 | the median second's p50; p99, above the floor, ms | 19; 103 | 23; 86 | 23; 91 | p99: twice the echo's |
@@ -37,12 +37,12 @@ Each run had 19.6 million edits, and every answer, text and watcher was checked.
 | requests refused at other sites, in both faults | 0 | 1 | 0 | 0 |
 | edits over 1 s in the whole run | 90,200 | 8,100 | 5,900 | |
 
-**The load's part.** With the earlier load program, on other machines, 73dbff81 had a steady p99 of 204 ms, and its faults cost 2.3 and 17.5 s. So much of the gain over the published figures is the clients', and none of the power cut's is shown to be the nodes'.
+**The load's part.** With the earlier load program, on other machines, 8a5f5ec9 had a steady p99 of 204 ms, and its faults cost 2.3 and 17.5 s. So much of the gain over the published figures is the clients', and none of the power cut's is shown to be the nodes'.
 The nodes' own gain is that the freeze no longer ends in a collapse, and that rests on one run of the old build on each cluster.
 
 ## Where an edit's time goes
 
-The limit is about 3 ms above the floor: one sync at each of two sites. A bare echo was 2 ms above the floor at the median. This is the first run of f6e67b91, and **a / b / c** is the median node, the eleventh of twelve, and the last.
+The limit is about 3 ms above the floor: one sync at each of two sites. A bare echo was 2 ms above the floor at the median. This is the first run of 7063c8e8, and **a / b / c** is the median node, the eleventh of twelve, and the last.
 
 | ms | typical edit | slowest 1% |
 | --- | --- | --- |
@@ -60,7 +60,7 @@ Of the median machine's eight cores, the node used 3.1 to 3.4, other programs (c
 
 These are µs of a site for one edit, from 20 s of profiles at every node. The reasoned limit is 50.
 
-| | 51d006aa | f6e67b91, both runs |
+| | 51d006aa | 7063c8e8, both runs |
 | --- | --- | --- |
 | watchers | 35 | 42; 49 |
 | merging | 48 | 42; 41 |
@@ -79,7 +79,7 @@ The loop, merging and the collector have saved 27 µs. **Watchers and the schedu
 
 ## A takeover
 
-Over the twelve neighbours of the four faults in f6e67b91, in seconds after the fault:
+Over the twelve neighbours of the four faults in 7063c8e8, in seconds after the fault:
 
 | | half | 90% | the last |
 | --- | --- | --- | --- |

@@ -33,7 +33,7 @@ The limit [was reasoned](where-the-time-goes.md#the-limit) to be 50 µs.
 
 ## On twelve machines, before rounds
 
-These are four minutes of profiles, taken with 73dbff81 and the budget for work that can wait. A node took 3.42 cores. The µs assume a quarter of 50,000 edits/s.
+These are four minutes of profiles, taken with 8a5f5ec9 and the budget for work that can wait. A node took 3.42 cores. The µs assume a quarter of 50,000 edits/s.
 
 | work | µs | its largest parts, in % of the node |
 | --- | --- | --- |

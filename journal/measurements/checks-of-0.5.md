@@ -122,19 +122,19 @@ It tried zips, restores, holds, erasure, retention and the audit log, with secur
 - By reading: an administrator's `release` is not audited, `set_budget` has no values, and `restore` does not name the author.
 - Not tried: single sign-on, expiring certificates, wrong clocks, and upgrades from 0.2.
 
-## The new check of raced formatting, at ea84dc7a
+## The new check of raced formatting, at b928dfcf
 
 It staged and drew races of a formatting with a rewrite, and compared each with 0.4. "Silent" means that the formatting is gone, and the text is signed. The mends have had no check of their own.
 
 | find | what showed | cause | state |
 | --- | --- | --- | --- |
-| RACES-1, new | One edit that swaps bold words with others was silent, 36 of 36. | A replacement strictly inside a paint counted as harmless. | mended in 1c903de5 |
-| RACES-2, new | An agent's cut and paste on an old base was silent, 9 of 9, and in 44 of 2,500 drawn races. | `Reformatted.Answers` was true for any single patch of an agent's. | mended in 1c903de5, but within a formatting of many pages |
-| RACES-3 | A centred line's words, cut without the line end, were silent. | `ReformattedUnder` looked only at deleted characters. | mended in 1c903de5 |
+| RACES-1, new | One edit that swaps bold words with others was silent, 36 of 36. | A replacement strictly inside a paint counted as harmless. | mended in 27d98cd2 |
+| RACES-2, new | An agent's cut and paste on an old base was silent, 9 of 9, and in 44 of 2,500 drawn races. | `Reformatted.Answers` was true for any single patch of an agent's. | mended in 27d98cd2, but within a formatting of many pages |
+| RACES-3 | A centred line's words, cut without the line end, were silent. | `ReformattedUnder` looked only at deleted characters. | mended in 27d98cd2 |
 | RACES-4, new | A cut, a wide formatting and then the paste are silent beside 150 other deletions, and listed beside 50. | `withoutPastCuts` in `core/structure/race` drops a cut that has not been pasted yet. 0.4 gave 151 items. | open |
 | RACES-5 | Centring a numbered clause is silent beside its cut and paste. | Only a line's first ID is a mark. Later properties are registers, which make no race. | open: `raced-style` |
-| RACES-6, new | A clean export at the formatting's own version passed for good. | Its item came only in a later edit. | mended in 4fd28eac |
-| RACES-7 | One request listed 1,271 needless items. | `mostCompared` bounds one check, and a race cannot be continued in the next. | eased in 1c903de5: the bound is six times as large, and lines beyond it are still listed uncompared |
+| RACES-6, new | A clean export at the formatting's own version passed for good. | Its item came only in a later edit. | mended in f920be52 |
+| RACES-7 | One request listed 1,271 needless items. | `mostCompared` bounds one check, and a race cannot be continued in the next. | eased in 27d98cd2: the bound is six times as large, and lines beyond it are still listed uncompared |
 
 RACES-4 and 5 have marked tests. For **RACES-7**, take 3,000 lines of 1 KB, and insert a line before each in separate edits. Then justify the whole text on the first base. There is no figure for 0.4.
 
@@ -149,15 +149,15 @@ RACES-4 and 5 have marked tests. For **RACES-7**, take 3,000 lines of 1 KB, and 
 
 **Leads.** On starved cores, formatting the whole contract on an old base under Peak got 503 for 20 s. To check waited about 5 s after a rewrite of 1.7 MB, and after 300 backspaces in a line of 1.5 MB. At a returning site a clean export got 409 with an empty list, probably for conflicts. Not tried: turns and reverts that wait, and security.
 
-## Forks and waits, at ea84dc7a
+## Forks and waits, at b928dfcf
 
 It tried the new rules with power cuts, slow boots and old disks. Site a has the nodes a and d, site b has b and e, and site c has c and f.
 
 | find | what showed | cause | state |
 | --- | --- | --- | --- |
 | F-1, new | 32 acknowledged edits left the text, with no operator. 2 of 2. | A neighbour took a slow machine's shards, on the word of a site that was behind and of an old disk. | [fixed](../bugs/0.5/slow-boot-1.md) |
-| F-2 | `status` called an override free, and it lost 64 edits. 2 of 2. | `CostOfOverride` counted an unproven disk, which may be old. | mended in 78aaaa80 |
-| F-3 | After an override, a reboot of all with one slow machine made 32 shards wait for good. 2 of 2. | `awaitedFor` counted the left-out disk as whole. | mended in 78aaaa80 |
+| F-2 | `status` called an override free, and it lost 64 edits. 2 of 2. | `CostOfOverride` counted an unproven disk, which may be old. | mended in dcb304d4 |
+| F-3 | After an override, a reboot of all with one slow machine made 32 shards wait for good. 2 of 2. | `awaitedFor` counted the left-out disk as whole. | mended in dcb304d4 |
 | F-4, new | All shards waited after a second branch, if one site had met the first while on 0.4. Once in each of two ways. | 0.4 dropped `IsBranch`, so that site's trunk differed for good. | mended; its script was not run again |
 | F-5, new | An ordinary power cut left a `given-up-*` folder and errors. 3 of 3. | `discard` goes by the trunk alone. | gone with F-1 |
 | F-6, new | A branch resets every follower, and the guide did not say so. | | documented |
@@ -174,7 +174,7 @@ Peak at 300 edits a second, with three faults, failed only by 103 unanswered req
 
 **Leads,** none tried: restores from continuous backups; a cap's hold across a branch, where `cap_revived.go` may give 429; and an era that the record raised, which with a failed view change may pass for an override (`finishesOverride`).
 
-## Deals, at 9138ccdb with the fixes of tables
+## Deals, at b02a0b01 with the fixes of tables
 
 | find | what showed | cause |
 | --- | --- | --- |
@@ -189,7 +189,7 @@ All four were mended afterwards, and the mends have had no check of their own.
 
 **Leads.** Under load, confirming gave 422 for 34 `lost` references, and 200 for the other 219 items. A second line in a cell, by `replace` or `rewrite`, lists two `in_row` items.
 
-## Backups, at 9138ccdb
+## Backups, at b02a0b01
 
 Each find showed in 2 of 2 runs. The known issues list those that are still open.
 
@@ -203,7 +203,7 @@ Each find showed in 2 of 2 runs. The known issues list those that are still open
 
 **Leads.** By reading, with `--at` between an erasure and the override that undid it, only the site that lacked the erasure asks, and `keep` there probably loses to the others' tombstones. Not tried: buckets, clocks, drills, and overrides that were made under 0.4.
 
-## Rights and caps, at 143df6cd
+## Rights and caps, at 06ce41be
 
 No find needs a fault. 0.4 has none of them, except that leaving `restricted` out always lifted a restriction there. The known issues list those that are still open.
 

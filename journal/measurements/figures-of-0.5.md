@@ -12,11 +12,11 @@ Figures are of runs 1, 2 and 3. Times are the worst site's in ms, and an edit's 
 
 | sitting | the new build | a run's length, s | starved: 51d006aa | starved: the new build |
 | --- | --- | --- | --- | --- |
-| 1. A first try at the ceiling and overload | 8686554b | 81-97 | 13; 5; 1 | 3; 1; 1 |
-| 2. The real contract | f6e67b91 | 375 | not played | **327**; 34; **327** |
-| 3. Heavy load, the ceiling and overload | f6e67b91 | 145-151 | 3; 2; 9 | 3; **37**; 5 |
+| 1. A first try at the ceiling and overload | 12f8b5cf | 81-97 | 13; 5; 1 | 3; 1; 1 |
+| 2. The real contract | 7063c8e8 | 375 | not played | **327**; 34; **327** |
+| 3. Heavy load, the ceiling and overload | 7063c8e8 | 145-151 | 3; 2; 9 | 3; **37**; 5 |
 
-**f6e67b91 lacks [the feeds' rounds](../decisions/rounds.md),** which the release has again. Twelve machines were not measured here: see [a lost machine](a-lost-machine.md).
+**7063c8e8 lacks [the feeds' rounds](../decisions/rounds.md),** which the release has again. Twelve machines were not measured here: see [a lost machine](a-lost-machine.md).
 
 ## Targets
 
@@ -72,7 +72,7 @@ Each had the whole machine.
     quillmesh-lab bench hot --secure --rate 25000 --duration 15s --warm-up 3s
     quillmesh-lab bench hot --secure --rate 50000 --batch 2ms --duration 12s --warm-up 2s
 
-| | 51d006aa | f6e67b91 |
+| | 51d006aa | 7063c8e8 |
 | --- | --- | --- |
 | many documents: p50 | 18.5; 16.4; 17.8 | 25.2; 29.3; 25.2 |
 | p99 | 419; 48; 67 | 87; 135; 145 |
@@ -97,7 +97,7 @@ Each node was pinned to one core, by a script given as `--binary`, and each load
     quillmesh-lab bench overload --secure --watchers 3 --batch 2ms --duration 12s --warm-up 2s --rate 30000 --times 1
     # and with --rate 20000 --times 2 --retry, and --rate 20000 --times 5 --retry
 
-| acknowledged a second | 51d006aa | f6e67b91 |
+| acknowledged a second | 51d006aa | 7063c8e8 |
 | --- | --- | --- |
 | 30,000 offered, no retries | 17,097; 20,568; 15,993 | 20,153; 18,326; 19,505 |
 | 40,000, with retries | 15,345; 17,504; 16,542 | 15,075; 13,825; 19,567 |
@@ -111,12 +111,12 @@ Each node was pinned to one core, by a script given as `--binary`, and each load
 
 It measured neither thing as meant, so the third sitting took both again in another way.
 
-**`bench hot --secure --rate 70000 --batch 2ms --duration 12s --warm-up 2s`, on 24 cores, is no ceiling.** It retries every refusal, 12 to 16 million times in a run. 51d006aa acknowledged 21,187, 30,098 and 24,793 a second, and 8686554b 28,260, 29,923 and 24,685. So both keep only about 60% of their ceiling under such clients.
+**`bench hot --secure --rate 70000 --batch 2ms --duration 12s --warm-up 2s`, on 24 cores, is no ceiling.** It retries every refusal, 12 to 16 million times in a run. 51d006aa acknowledged 21,187, 30,098 and 24,793 a second, and 12f8b5cf 28,260, 29,923 and 24,685. So both keep only about 60% of their ceiling under such clients.
 The first run of 51d006aa failed its check: 11,244 edits were never answered, and the first of them had last been told `overloaded`.
 
-**The overload's ceiling read low,** as it ran beside that load, and the offers were multiples of it. So "five times" was 3.1 to 3.5 times the best rate for 51d006aa, and 3.5 to 4.6 for 8686554b. The commands were as above, with five cores for each load.
+**The overload's ceiling read low,** as it ran beside that load, and the offers were multiples of it. So "five times" was 3.1 to 3.5 times the best rate for 51d006aa, and 3.5 to 4.6 for 12f8b5cf. The commands were as above, with five cores for each load.
 
-| acknowledged a second | 51d006aa | 8686554b |
+| acknowledged a second | 51d006aa | 12f8b5cf |
 | --- | --- | --- |
 | 30,000 offered, no retries, beside `hot` | 11,205; 11,617; 14,945 | 12,921; 14,132; 18,095 |
 | the same, beside the next two | 18,343; 15,441; 21,217 | 16,802; 19,588; 19,187 |

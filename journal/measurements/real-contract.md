@@ -3,7 +3,7 @@
 One machine of 32 AMD EPYC cores held three or four clusters at once, each with its load on 6 to 12 cores of its own. So the plain load ran beside the contract's, and not in turn with it. Times are ms, and an edit's are above the floor.
 51d006aa was not played here: it collapses under this mix within a minute ([LIMITS-2](../bugs/0.5/LIMITS-1-to-3.md)).
 
-## Ten minutes, with security on: one run of 4874a562
+## Ten minutes, with security on: one run of 737fef85
 
 | `bench peak --secure --duration 10m` | `--plain` | the contract | and `--reformat 1m` |
 | --- | --- | --- | --- |
@@ -21,17 +21,17 @@ The aims were p99 and CPU within 1.5 times the plain load's, reads within 1 s, a
 
 | | p99 | longest | cores | To check's p99 | sent again |
 | --- | --- | --- | --- | --- | --- |
-| 74c62765, no security | 30, 33, 24 | 497, 237, 203 | 1.66, 1.68, 1.64 | 892, 833, 750 | 0 |
+| 8ee5c9fe, no security | 30, 33, 24 | 497, 237, 203 | 1.66, 1.68, 1.64 | 892, 833, 750 | 0 |
 | the same, with one reformatting | 32, 36, 29 | 296, 273, 300 | 1.84, 1.80, 1.77 | 1,149, 1,083, 1,073 | 214, 213, 229 |
-| 92f2768f, secure, on a starved host | no result, 102, 153 | -, 370, 583 | -, 1.64, 1.72 | -, 1,634, 2,313 | -, 0, 0 |
+| 21cc0c28, secure, on a starved host | no result, 102, 153 | -, 370, 583 | -, 1.64, 1.72 | -, 1,634, 2,313 | -, 0, 0 |
 
 The run with no result was ended by our own time limit while it still took 1,988 edits/s. [With one credential for all writers](../bugs/0.5/shared-credential.md) the load collapsed in that run.
 
-**Ten times Peak,** for 30 s, on ff8a71b8 with one credential: 2,186, 2,586 and 2,473 edits/s, and every route answered 3.0, 2.7 and 2.8 s after the load. That is the credential's share, and not the contract's ceiling, which has not been measured.
+**Ten times Peak,** for 30 s, on 86a6a148 with one credential: 2,186, 2,586 and 2,473 edits/s, and every route answered 3.0, 2.7 and 2.8 s after the load. That is the credential's share, and not the contract's ceiling, which has not been measured.
 
 ## Where a node's time goes
 
-Three profiles of 10 s of 74c62765, at 80 s into the load, in cores. A node had about 1.66.
+Three profiles of 10 s of 8ee5c9fe, at 80 s into the load, in cores. A node had about 1.66.
 
 | | cores | what stands in the way |
 | --- | --- | --- |
@@ -54,7 +54,7 @@ That lead was right, and there were [two more causes](../bugs/0.5/reformat-refus
 
 **Each change by itself,** timed once on an image that a node wrote after 112 s of Peak with one change of font. The old base lacks 114,000 edits.
 
-| ms | 73dbff81 | now | by what |
+| ms | 8a5f5ec9 | now | by what |
 | --- | --- | --- | --- |
 | To check, first page | 629 | 119 | It is first sought in an eighth of the text. |
 | To check, whole | 629 | 414 | Ranges and contents are read once, and captions only when a reference has one. A page of a short list costs the two rows together, less what they share. |
@@ -72,10 +72,10 @@ The whole list is the same, byte for byte, from both builds at both versions of 
 
 | | cores a node | p99 | a move's p99 | To check's p99 |
 | --- | --- | --- | --- | --- |
-| 73dbff81 | 1.48, 1.45, 1.50 | 93, 94, 199 | 1,059, 860, 1,131 | 1,230, 1,276, 1,689 |
+| 8a5f5ec9 | 1.48, 1.45, 1.50 | 93, 94, 199 | 1,059, 860, 1,131 | 1,230, 1,276, 1,689 |
 | later | 1.27, 1.37, 1.37 | 72, 113, 83 | 160, 353, 184 | 371, 1,005, 1,505 |
 
-With `--reformat 1m`, in one run of 135 s, nobody was refused, the longest wait was 531 ms, and the two reformattings took 1.0 and 1.4 s. One run of 130 s of 73dbff81 had 57 refusals, 2,623 ms, and 1.7 and 7.7 s.
+With `--reformat 1m`, in one run of 135 s, nobody was refused, the longest wait was 531 ms, and the two reformattings took 1.0 and 1.4 s. One run of 130 s of 8a5f5ec9 had 57 refusals, 2,623 ms, and 1.7 and 7.7 s.
 
 **Ten times Peak,** for 40 s with a credential for each writer: 3,840 edits/s, and every route answered 4.7 s after the load. The six cores were full, so that is not the contract's ceiling. To check got 503 for most of that load.
 

@@ -98,6 +98,7 @@ The [known issues](../../../docs/known-issues/README.md) list what is open. [The
 
 - [busy-takeover-1](busy-takeover-1.md): A lost machine overloads its neighbours.
 - [handshakes-at-a-takeover](handshakes-at-a-takeover.md): Edits waited for handshakes when a machine was lost.
+- [dear-refusals](dear-refusals.md): Refusing an overload took a quarter of a node.
 - [OUTAGE-1](OUTAGE-1.md): A site that kept running waited for the whole image.
 - [OUTAGE-2](OUTAGE-2.md): A wandering delay slowed copies to 0.15 MB/s.
 - [endless-replay](endless-replay.md): One read of history held up to 190 MB for a quarter of an hour.

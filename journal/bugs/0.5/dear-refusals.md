@@ -12,7 +12,7 @@ With it, and not timed apart: a batch is counted against its credential's rate i
 **Tests.** `TestAnOverloadedNodeParsesNoEditThatItRefuses`, `TestAGlanceFindsTheSameWriterAsTheParser`.
 
 **Figures.** `bench overload --secure --watchers 3 --duration 12s`. Three nodes of one processor each shared two cores of a crowded machine, and the load had two others.
-The ceiling is what a run without retries kept, when offered somewhat more. Before is 73dbff81, and both had the new load. Every run passed its checks.
+The ceiling is what a run without retries kept, when offered somewhat more. Before is 8a5f5ec9, and both had the new load. Every run passed its checks.
 
 | edits a second | ceiling | offered, with retries | before | now |
 | --- | --- | --- | --- | --- |
