@@ -13,7 +13,7 @@ Each is a record of one build. The fixes that it led to stand, but its figures a
 
 ## Speed
 
-- [The figures of 0.5](figures-of-0.5.md): the real contract, heavy load and overload, with each target as met or missed.
+- [The figures of 0.5](figures-of-0.5.md): the real contract, heavy load, overload and returns, with each target as met or missed.
 - [After the first speed work of 0.4](after-the-first-speed-work.md): Hot, Firm and Peak beside 0.3.1, in three alternate runs.
 - [Has one document's ceiling fallen?](has-hot-got-slower.md): CPU for an edit and for an idle node, before and after the later work of 0.4.
 - [Where the time goes](where-the-time-goes.md): Firm at full size on twelve machines, phase by phase, beside the limit.

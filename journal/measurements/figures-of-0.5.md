@@ -1,7 +1,7 @@
 # The figures of 0.5
 
-Status: the real contract holds at Peak, and an overloaded node keeps more. An edit is 5 to 16% cheaper, where half was the aim, and its median wait under heavy load is 6 to 7 ms longer.
-No run of the new build failed a check. One of 51d006aa did, [at 70,000 edits/s](#the-first-sitting). No run was dropped.
+Status: the real contract holds at Peak, and an overloaded node keeps more. An edit is 9 to 16% cheaper, where half was the aim, and its median wait under heavy load is about 6 ms longer.
+**All three returns of a paused site [failed a check](#a-site-returns), and we have not traced why.** So did one run of 51d006aa, [at 70,000 edits/s](#the-first-sitting). No run was dropped.
 
 ## Method
 
@@ -15,8 +15,9 @@ Figures are of runs 1, 2 and 3. Times are the worst site's in ms, and an edit's 
 | 1. A first try at the ceiling and overload | 12f8b5cf | 81-97 | 13; 5; 1 | 3; 1; 1 |
 | 2. The real contract | 7063c8e8 | 375 | not played | **327**; 34; **327** |
 | 3. Heavy load, the ceiling and overload | 7063c8e8 | 145-151 | 3; 2; 9 | 3; **37**; 5 |
+| 4. Many documents again, and returns | 548a60bf | 64-68; 382-426 with returns | 3; 2; 2 | **85**; 4; 5 |
 
-**7063c8e8 lacks [the feeds' rounds](../decisions/rounds.md),** which the release has again. Twelve machines were not measured here: see [a lost machine](a-lost-machine.md).
+**7063c8e8 lacks [the feeds' rounds](../decisions/rounds.md),** which 548a60bf has again. Later commits were not measured. Twelve machines were not measured here: see [a lost machine](a-lost-machine.md).
 
 ## Targets
 
@@ -32,8 +33,13 @@ Figures are of runs 1, 2 and 3. Times are the worst site's in ms, and an edit's 
 | p99, over plain text's | 1.5 | | 6.0; 6.8; 6.0 | **missed** |
 | the slowest read's p99 | 1,000 | | 930; 947; 1,194 | **missed** |
 | Ten times Peak: every route answers after | 5,000 | | 5,778; 3,320; 5,039 | **missed** |
-| One node a site at 25,000 edits/s: p99 | 25 | 419; 48; 67 | 87; 135; 145 | **missed** |
-| its cores | 3 | 6.14; 5.98; 6.15 | 5.91; 5.79; 5.84 | **missed** |
+| One node a site at 25,000 edits/s: p99 | 25 | 107; 48; 40 | 115; 96; 109 | **missed** |
+| its cores | 3 | 6.10; 6.07; 5.91 | 5.54; 5.51; 5.52 | **missed** |
+| A killed or wiped site's first edit and fresh read | 3,000 | not played | 1,186 to 1,700 | met |
+| A cut-off site's first edit | 3,000 | not played | 2,069; 2,168; 2,451 | met |
+| its first fresh read | 3,000 | not played | 2,870; 2,882; 3,174 | **missed** |
+| A paused site's first edit and fresh read | 3,000 | not played | 2,546 to 3,564 | **missed** |
+| The first watch, however the site was away | 3,000 | not played | 2,898 to 9,890 | **missed** |
 | Five times the ceiling, with retries: % kept | 90 | 69; 79; 83 | 85; 93; 91 | **missed** |
 | One document's ceiling, edits/s | no worse | 42,422; 43,778; 41,326 | 43,538; 41,505; 42,907 | met: the ranges overlap |
 
@@ -89,6 +95,37 @@ Each had the whole machine.
 
 At 25,000, both builds took all that was offered, with no retry. **With many documents the new build waits longer,** at the median in every run and at p99 in two, for 5% less CPU. With one document it saves 16%. Neither build carries 50,000 with security on.
 [An edit's CPU](an-edits-cpu.md) and [the cost of the edge](../decisions/cost-of-the-edge.md) say where the rest goes.
+
+The fourth sitting played many documents again, since the feeds' rounds had come back. The table of targets has these runs. The saving is 9%, and the waits are longer than 51d006aa's in every pair.
+
+| | 51d006aa | 548a60bf |
+| --- | --- | --- |
+| p50 | 17.8; 16.8; 15.7 | 22.8; 23.5; 22.9 |
+| p99 | 107; 48; 40 | 115; 96; 109 |
+| longest | 182; 94; 95 | 206; 215; 232 |
+| cores | 6.10; 6.07; 5.91 | 5.54; 5.51; 5.52 |
+
+## A site returns
+
+The four faults ran side by side on 548a60bf, each cluster with its load on eight cores. 51d006aa was left out for lack of time. The text is plain.
+
+    quillmesh-lab bench catch-up --secure --fault cut --bandwidth 5000000 --jitter 30ms --behind 3600000 --age-tail 20s    # and pause, kill, wipe
+
+| seconds from the mend | cut | pause | kill | wipe |
+| --- | --- | --- | --- | --- |
+| first edit | 2.1; 2.2; 2.5 | 3.5; 3.1; 2.5 | 1.3; 1.3; 1.3 | 1.3; 1.2; 1.3 |
+| first fresh read | 2.9; 2.9; 3.2 | 3.6; 3.3; 3.2 | 1.6; 1.5; 1.6 | 1.7; 1.4; 1.5 |
+| first watch | 3.2; 3.2; 4.9 | 3.6; 2.9; 5.1 | 5.6; 5.1; 5.2 | 9.9; 3.9; 4.4 |
+| the whole text, through any site | 3.3; 3.2; 4.0 | 4.1; 4.1; 3.8 | 1.8; 2.3; 4.4 | 1.8; 2.4; 1.8 |
+| its own copy | 40; 46; 52 | 52; 59; 50 | 53; 61; 47 | 63; 46; 46 |
+| the snapshot, MB | 209; 236; 238 | 263; 292; 257 | 264; 294; 232 | 293; 235; 236 |
+| the others' p99 meanwhile, ms | 63; 61; 63 | never | 62; 65; 63 | 64; 63; 65 |
+| checks | passed | **failed** | passed | passed |
+
+The own copy's time follows the snapshot's size, at the line's 5 MB/s. The short tail probably leaves more of the flood in that snapshot than a real outage would, so it does not compare with the 13.9 s of 0.4. The others' p99 includes up to 60 ms of jitter on a round trip.
+
+**After each pause, edits were answered 410 `version_too_old`:** 13,725, 13,712 and 12,858 of them. No other check failed. We do not know whether the fault is the node's or the load's, nor whether 51d006aa has it.
+A lead, from reading the load only: it dates a version by when its watcher received it (`mirror.since`), and trusts a watch that speaks and does not say that it is stale (`mirror.lively`). If a node that wakes sends an old event before it says so, the load would use a base 3.6 million edits old for up to a minute.
 
 ## Overload
 
