@@ -9,8 +9,9 @@ No issue's whole list of things to show has been shown, so all are open.
 2. **`STUCK-6` waits again, on purpose.** [No timeout is safe](decisions/silent-machines.md): ours lost edits beside one old disk. `status` gives the override, which ends the wait.
 3. **Fixes that brought new bugs, and were kept:** `stranded-race`, in which a confirmed share can vanish; a wider `known-32`; `caps-after-upgrade`; `unshown-cost`; `moved-stale-reference`; `same-ending`. Each old bug was worse, and each file says why.
 4. **Wrong contracts that are open:** `reverted-plain-moves`, `other-raised-words`, `search-unshown`, `clashes-unlisted`, `cut-and-key`, `RACES-4`, `symbol-letter`, `counsel-10`. **Leaks:** `unseen-overrides`.
-5. **Most targets for speed are missed.** An edit costs 256 µs where it cost 274, and the profile is flat. [One machine](measurements/figures-of-0.5.md), [twelve](measurements/a-lost-machine.md), and [what stands in the way](measurements/an-edits-cpu.md).
-6. **No independent check has seen** the page's fixes, or the mends that followed each check: `?matter=` on a creation, the caps' refusal in another case, a search that never goes back, and the refusal of an old reference's number. The kept words of a returning site have no model.
+5. **Most targets for speed are missed.** An edit costs 7 to 16% less, and the profile is flat. With many documents at 25,000 edits/s, the p99 has got worse: 96 to 115 ms against 40 to 107. Time the loop's rounds alone there, and take them out if they are the cause. [One machine](measurements/figures-of-0.5.md), [twelve](measurements/a-lost-machine.md), and [what stands in the way](measurements/an-edits-cpu.md).
+6. **Not traced: `bench catch-up --fault pause` failed 3 of 3,** with 13,000 edits refused as `version_too_old`. It may be the load's fault. [The lead](measurements/figures-of-0.5.md#a-site-returns). After a return, the first watch takes 3 to 10 s.
+7. **No independent check has seen** the page's fixes, or the mends that followed each check: `?matter=` on a creation, the caps' refusal in another case, a search that never goes back, and the refusal of an old reference's number. The kept words of a returning site have no model.
 
 [The known issues](../docs/known-issues/README.md) have the rest. Over half have no test. [The checks](measurements/checks-of-0.5.md) have each find's steps, and their leads. [The bugs' files](bugs/0.5/README.md) say what each fix cost.
 

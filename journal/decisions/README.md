@@ -222,7 +222,7 @@ A decision stands unless its line says otherwise. *Partly replaced* names the pa
   **Partly replaced:** the ration of heavy edits, by [merging in jobs](documents-apart.md).
 - [The collapse at Hot](hot-collapse.md): a client port that filled up, a sweep that tipped the balance, and retries that made each edit dearer.
 - [A flood is slowed](flood-rate-limit.md): a rate limit from the memory that the last two minutes need, in place of a stall.
-- [A busy loop works in rounds](loop-rounds.md): less CPU and a shorter tail, for a longer median.
+- [A busy loop works in rounds](loop-rounds.md): less CPU, for a longer median.
 - [What requests and watchers cost](cost-of-the-edge.md), and why they are no cheaper.
 - [What did not pay](what-did-not-pay.md): the index's lanes and the sieves are gone, and shelved excerpts stay.
 

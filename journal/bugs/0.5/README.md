@@ -32,6 +32,9 @@ The [known issues](../../../docs/known-issues/README.md) list what is open. [The
 - [zip-two-matters](zip-two-matters.md): A document that was in two matters came back from a zip in one.
 - [zip-without-ledgers](zip-without-ledgers.md): A zip that the role `backup` took had empty ledgers.
 - [zip-filing](zip-filing.md): A zip's restore showed a refiled document's name outside its matter.
+- [backup-given-up-rights](backup-given-up-rights.md): Rights that an override gave up came back in a restore.
+- [backup-needless-question](backup-needless-question.md): A restore asked about a document that did not exist yet.
+- [backup-old-bases](backup-old-bases.md): The age read current though a base of release 0.4 had lost rows.
 
 ## Rights, caps, bills, search and clients
 
@@ -56,6 +59,10 @@ The [known issues](../../../docs/known-issues/README.md) list what is open. [The
 - [TCORE-4](TCORE-4.md): A revoked administrator's changes took effect after the heal.
 - [outside-4](outside-4.md): A call was billed at a rate that was not its own.
 - [TCORE-3](TCORE-3.md): A share appeared after a restriction had shut its maker out.
+- [given-way](given-way.md): A change undid an answered removal or restriction.
+- [hidden-name-by-cursor](hidden-name-by-cursor.md): A refusal spelt out a hidden document's name.
+- [screens-12](screens-12.md): A cap missed an agent in another case.
+- [team-in-two-spellings](team-in-two-spellings.md): A stored team could not be changed.
 
 ## What is signed
 
@@ -82,6 +89,7 @@ The [known issues](../../../docs/known-issues/README.md) list what is open. [The
 - [old-conflict](old-conflict.md): An old version was signed or restored with its rival wordings run together.
 - [raised-1](raised-1.md): A power was signed as a plain figure.
 - [retyped-moves](retyped-moves.md): A revert garbled a clause that had been moved as plain words.
+- [unseated-line](unseated-line.md): A line that nobody touched went to another row.
 
 ## Raced formatting, and the cost of a real contract
 
@@ -104,6 +112,7 @@ The [known issues](../../../docs/known-issues/README.md) list what is open. [The
 - [endless-replay](endless-replay.md): One read of history held up to 190 MB for a quarter of an hour.
 - [DESIGN-1](DESIGN-1.md): One unreadable chunk ended the process.
 - [paused-shards](paused-shards.md): A shard unloaded other shards' texts in the middle of their steps.
+- [newcomer-closed](newcomer-closed.md): A busy node closed a connection whose request it had read.
 
 ## The page
 
