@@ -10,7 +10,7 @@ No issue's whole list of things to show has been shown, so all are open.
 3. **Fixes that brought new bugs, and were kept:** `stranded-race`, in which a confirmed share can vanish; a wider `known-32`; `caps-after-upgrade`; `unshown-cost`; `moved-stale-reference`; `same-ending`. Each old bug was worse, and each file says why.
 4. **Wrong contracts that are open:** `reverted-plain-moves`, `other-raised-words`, `search-unshown`, `clashes-unlisted`, `cut-and-key`, `RACES-4`, `symbol-letter`, `counsel-10`. **Leaks:** `unseen-overrides`.
 5. **Most targets for speed are missed.** An edit costs 7 to 16% less, and the profile is flat. With many documents at 25,000 edits/s, the p99 has got worse: 96 to 115 ms against 40 to 107. Time the loop's rounds alone there, and take them out if they are the cause. [One machine](measurements/figures-of-0.5.md), [twelve](measurements/a-lost-machine.md), and [what stands in the way](measurements/an-edits-cpu.md).
-6. **Not traced: `bench catch-up --fault pause` failed 3 of 3,** with 13,000 edits refused as `version_too_old`. It may be the load's fault. [The lead](measurements/figures-of-0.5.md#a-site-returns). After a return, the first watch takes 3 to 10 s.
+6. **New, and not traced: `woken-watch`.** `bench catch-up --fault pause` failed 4 of 4, with 13,000 edits refused as `version_too_old`. One run of 51d006aa showed none. [The lead](measurements/figures-of-0.5.md#a-site-returns). After a return, the first watch takes 3 to 10 s.
 7. **No independent check has seen** the page's fixes, or the mends that followed each check: `?matter=` on a creation, the caps' refusal in another case, a search that never goes back, and the refusal of an old reference's number. The kept words of a returning site have no model.
 
 [The known issues](../docs/known-issues/README.md) have the rest. Over half have no test. [The checks](measurements/checks-of-0.5.md) have each find's steps, and their leads. [The bugs' files](bugs/0.5/README.md) say what each fix cost.
@@ -26,7 +26,7 @@ No issue's whole list of things to show has been shown, so all are open.
 | Rights and caps | All five first items; [tentative settings](decisions/tentative-settings.md); `given-way`, TCORE-3, `zip-filing`, screens-12 | SPECS-5 to 8, 10 and 11; `final-bill`; FIRM-8; clients-4. Search uses Unicode's tables, not a library for words. Two clusters compared on every route, and the run under faults against a provider's bill. |
 | The page | [One way to send a change](decisions/sending-changes.md); screens-1 to 19, with remainders | The smaller faults, `slow-retyping`, `typed-first`, and the random tests of structure and of keys. A cut as an edit of its own needs a draft that reserves two IDs. |
 | Speed | [One budget](decisions/one-budget.md); [rounds](decisions/loop-rounds.md); [one way to return](decisions/passing-on.md); [copies that use the line](decisions/copies-follow-the-rate.md); cheaper refusals; connections in advance. Early texts, borrowing, lanes, sieves and `PauseOthers` are gone. | Half the CPU. A second at a takeover: edits wait up to 2 s, and far watchers 2.7, which is not traced. Overload with many documents. K30. Huge pages gave 6%, but were not tried against the memory's bound. |
-| The checks | Format 14 is open; the upgrade under load starts from 51d006aa; three causes of chance failures in the browser's tests | The tests that were eased in 0.4, resumable seeds, and [18 minutes](decisions/test-queue.md#with-05s-tests). `make model`, `mutants`, `sim`, `soak` and `word` were not run. |
+| The checks | Format 14 is open; the upgrade under load starts from 51d006aa; three causes of chance failures in the browser's tests; a whole run in 26 minutes | The tests that were eased in 0.4, resumable seeds, and [18 minutes](decisions/test-queue.md#with-05s-tests). `make model`, `mutants`, `sim`, `soak` and `word` were not run. |
 
 ## Tests that changed, and want a second reader
 

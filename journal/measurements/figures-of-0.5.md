@@ -124,7 +124,7 @@ The four faults ran side by side on 548a60bf, each cluster with its load on eigh
 
 The own copy's time follows the snapshot's size, at the line's 5 MB/s. The short tail probably leaves more of the flood in that snapshot than a real outage would, so it does not compare with the 13.9 s of 0.4. The others' p99 includes up to 60 ms of jitter on a round trip.
 
-**After each pause, edits were answered 410 `version_too_old`:** 13,725, 13,712 and 12,858 of them. No other check failed. We do not know whether the fault is the node's or the load's, nor whether 51d006aa has it.
+**After each pause, edits were answered 410 `version_too_old`:** 13,725, 13,712 and 12,858 of them. No other check failed. We do not know whether the fault is the node's or the load's. In one more pair, on a busier machine, this build refused 13,115 edits, and **51d006aa showed no refusals** in its progress lines, though we ended it during its final checks. So take it for new: `woken-watch`. The first refused base was from before the pause, and the load had been sent it 2 ms earlier. The old build's return took about 115 s there, and this one's 55.
 A lead, from reading the load only: it dates a version by when its watcher received it (`mirror.since`), and trusts a watch that speaks and does not say that it is stale (`mirror.lively`). If a node that wakes sends an old event before it says so, the load would use a base 3.6 million edits old for up to a minute.
 
 ## Overload
